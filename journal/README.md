@@ -601,9 +601,9 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An error that was got earlier cleared a later swap's](an-earlier-error-cleared-a-later-swap.md) | Word of it went out behind the news of the swap. |
 | [An `exclusive` block that had ended excused a change in a step](an-ended-exclusive-block-excused-a-change.md) | Only an open block does now. |
 | [A session's `recover()` ends another stream's long command](recover-ends-another-streams-long-command.md) | Open: the only known cure would hide hangs again. |
-| [Blocks inside one step share their values](inner-steps-share-their-values.md) | Open: they all have the outer block's number. |
+| [Blocks inside one step shared their values](inner-steps-share-their-values.md) | Every block now has its own number. |
 | [A failed call's change lands in a later step](a-failed-calls-change-lands-in-a-step.md) | Open: a change counts as brought once it is issued. |
-| [A swap that a step starts in the background splits it](a-steps-background-swap-splits-it.md) | Open: a step covers the tasks that it starts. |
+| [A swap that a step started in the background split it](a-steps-background-swap-splits-it.md) | A change is a step's own only if one thread or task opened both. |
 | [`copies=2` was confirmed with one copy](two-copies-were-confirmed-with-one.md) | A named number of copies is met, or the save is refused. |
 | [A save's own tidying released it](a-saves-tidying-released-it.md) | Tidying is no longer a release. |
 | [A stopping agent gave up last copies](a-stopping-agent-gave-up-last-copies.md) | It now waits, and moves last copies first. |

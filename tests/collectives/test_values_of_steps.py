@@ -295,15 +295,26 @@ def test_a_tasks_own_step_goes_on_after_the_one_that_started_it(pair):
     assert ask(pair, 6) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="inner blocks have the outer one's number")
-def test_a_send_that_is_skipped_in_an_inner_step_shifts_nothing():
+@pytest.mark.parametrize("inner", [[None, 2], [None], [2]], ids=["both", "the first", "the second"])
+def test_a_send_that_is_skipped_in_an_inner_step_shifts_nothing(inner):
     with oarlock.Session(2, on_error=bool) as session:
         answers = []
         with session.step():
             for number in None, 2:
-                with session.step():
+                with session.step() if number in inner else contextlib.nullcontext():
                     answers.append(stages(session, number)[1].fetch())
         first = answers[0].exception()
         session.recover()
         see_errors(session)
-    assert first and first.type_name == "MessageRefused"
+    assert first and first.type_name == "MessageRefused" and "neither in an inner one" in str(first)
+
+
+def test_inner_steps_pass_their_own_values_and_leave_the_outer_ones(pair):
+    with pair.step():
+        answers = [stages(pair, 1)[1]]
+        with pair.step():
+            answers.append(stages(pair, 2)[1])
+        pair.on(0).send(send, 3)
+        InSteps(pair).send(int)
+        answers.append(pair.on(1).call(receive))
+    assert list(map(outcome, answers)) == [1, 2, 3]

@@ -29,6 +29,11 @@ class Pipeline:
         self.Model.weight = weight
         self.session.send(self.Model)
 
+    def swap(self, weight):
+        with self.session.exclusive():
+            for rank in range(2):
+                self.stream.on(rank).send(setattr, self.model, "weight", weight)
+
     def answer_again(self):
         self.stream.recover()
         with self.stream.step():
@@ -149,19 +154,35 @@ def test_a_caller_from_an_exclusive_block_that_has_ended_brings_no_change_into_a
     inherited.run(serve)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step covers the tasks that it starts")
-def test_a_swap_that_a_step_starts_in_the_background_does_not_split_it():
-    def swap():
-        with session.exclusive():
-            session.send(setattr, pipeline.model, "weight", 100)
+def test_a_swap_that_a_step_starts_in_the_background_does_not_split_it(pipeline):
+    with ThreadPoolExecutor(1) as other, pipeline.stream.step():
+        pipeline.first()
+        other.submit(contextvars.copy_context().run, pipeline.swap, 100).result()
+        with pytest.raises(oarlock.Refused, match=r"whole step again.*outside any step"):
+            pipeline.last()
+    assert pipeline.answer_again() == 200
 
-    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as other, contextlib.suppress(oarlock.Refused):
-        with (pipeline := Pipeline(session, session)).stream.step():
+
+def test_a_step_may_swap_in_its_middle_itself_or_through_a_thread_at_either_end(pipeline):
+    async def run():
+        async with pipeline.stream.step():
+            await asyncio.to_thread(pipeline.swap, 10)
             pipeline.first()
-            swapping = other.submit(contextvars.copy_context().run, swap)
-            until(lambda: swapping.done() or session._streams.exclusive.wanted_until_s)
+            pipeline.swap(20)
             answer = pipeline.last()
-        assert answer.get() in (2, 200)
+            await asyncio.to_thread(pipeline.swap, 100)
+        return answer
+
+    assert asyncio.run(run()).get() == 30
+    assert pipeline.answer_again() == 200
+
+
+def test_a_swap_that_has_outlived_its_step_is_refused_and_ends_nothing(pipeline):
+    with pipeline.stream.step():
+        inherited = contextvars.copy_context()
+    with ThreadPoolExecutor(1) as other, pytest.raises(oarlock.Refused, match="outlived"):
+        other.submit(inherited.run, pipeline.swap, 100).result()
+    assert pipeline.answer_again() == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change counts as brought once it is issued")

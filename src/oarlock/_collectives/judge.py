@@ -86,6 +86,7 @@ def _crossed(sender: int, stamp: Stamp, step: int) -> MessageRefused:
     source = "outside any" if not stamp[4] else "in another" if step else "in a"
     return MessageRefused(
         f"a recv from rank {sender} is refused, because command {stamp[0]} sent its value {source} `step()` "
-        "block, so it may be another request's. Issue both ends in one block, and give a thread that issues "
-        "one the block's context, as `asyncio.to_thread` does. Call `recover()` before the next step"
+        "block, so it may be another request's. Issue both ends in one block, and neither in an inner one. "
+        "Give a thread that issues one the block's context, as `asyncio.to_thread` does. Call `recover()` "
+        "before the next step"
     )

@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.threads import holding
 from oarlock._controller.commands.endings import Ending
-from oarlock._controller.commands.steps import Step, Steps, inside, is_in_step
+from oarlock._controller.commands.steps import Step, Steps, inside, is_in_step, task_or_thread
 from oarlock._native import Numbering
 from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import IN_UPDATE
@@ -76,6 +76,8 @@ class Change(Block):
         super().__init__(enter)
         self._ending = Ending(in_changes)
         self._exit, self.is_open = self._ending.end, self._ending.is_open
+        self.inherited: list[Step] = []
+        """The steps that its opener is in, but did not open. They may await it, or know nothing of it."""
 
     def is_broken(self) -> bool:
         return self._ending.has_raised
@@ -132,6 +134,7 @@ class Exclusive:
         number = next(self._change_numbers) << 1 | (0 if isinstance(block, Change) else IN_UPDATE)
         self.changes[block] = number, covers_all
         if isinstance(block, Change):
+            block.inherited = [each for each in inside.get() if each.opener() is not task_or_thread()]
             in_changes.set((*(each for each in in_changes.get() if each.is_open()), block))
 
     def rejoin_change(self, number: int, block: Block) -> None:
@@ -153,7 +156,10 @@ class Exclusive:
         """The caller is about to give a call its place. Hold `lock`. Raises `Refused`."""
         number, own = self.callers_change(), in_changes.get()
         for block in own:
-            if block in self.changes:
+            if change := self.changes.get(block):
+                for step in block.inherited if change[0] == number and not block.begun_in else ():
+                    if step.is_open() and (step.has_issued or step.unit):
+                        step.inherited_by = step.inherited_by or number
                 block.begun_in = number
         if any(block.is_broken() for block in own):
             raise Refused(

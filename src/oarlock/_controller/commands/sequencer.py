@@ -245,9 +245,11 @@ class Sequencer:
 
     def note_call(self) -> list[Step]:
         """Like `Steps.note_call`, for all of the caller's blocks. Hold `Exclusive.lock`."""
-        if in_changes.get():
+        change = self._exclusive.callers_change() if in_changes.get() else 0
+        steps = self.issuers.steps.note_call(change) if inside.get() else []
+        if in_changes.get():  # Only now, since a change whose first call is refused has not begun.
             self._exclusive.note_call()
-        return self.issuers.steps.note_call() if inside.get() else []
+        return steps
 
     def callers_issuer(self) -> Issuer:
         """For a caller that is about to issue a command."""

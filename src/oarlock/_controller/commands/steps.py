@@ -5,7 +5,7 @@ turns only with its siblings, and holds the outer one's turn until it ends.
 
 A block that an exception ends after its first call may be half issued, so it counts as a failure.
 
-Its calls carry the outermost block's number, and so do the values that they send (_collectives/p2p.py).
+A call carries its innermost block's number, and so do the values that it sends (_collectives/p2p.py).
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextvars import ContextVar
-from typing import Any, TypeAlias
+from typing import Any, NoReturn, TypeAlias
 
 from oarlock._compat.finalizers import native_method
 from oarlock._compat.tasks import calling_task
@@ -58,8 +58,8 @@ class Steps(Turns):
         self.begun: set[Step] = set()
         """Those that have issued a call, until their ends have been looked at."""
 
-    def note_call(self) -> list[Step]:
-        """The caller is about to give one its place. Returns its blocks. Raises `Refused`."""
+    def note_call(self, change: int) -> list[Step]:
+        """The caller is about to place one, in that change or none. Returns its blocks. Raises `Refused`."""
         blocks = self._started_in()
         if not _has_outlived(blocks):
             self.begun.update([each for each in blocks if each.is_open()])
@@ -70,10 +70,12 @@ class Steps(Turns):
             )
         for each in blocks:
             if each.split_by:
-                each.has_lost_a_part = True
-                raise Refused(
-                    f"{each.split_by} has come in the middle of this `step()` block, whose stages could then "
-                    "see different versions: issue the whole step again, in a new block"
+                each.refuse_rest(each.split_by, "issue the whole step again, in a new block")
+            if each.inherited_by not in (0, change):
+                each.refuse_rest(
+                    "an `exclusive` block of another thread or task",
+                    "issue the whole step again, in a new block. Start that thread or task outside any step "
+                    "or, if the change is the step's own, open `exclusive` where you opened the step",
                 )
         return blocks
 
@@ -84,7 +86,7 @@ class Steps(Turns):
     def _started_in(self) -> list[Step]:
         """A block that was left from another context stays in its opener's, which has not outlived it."""
         own = [each for each in inside.get() if each.steps is self]
-        return [each for each in own if each.is_open() or each.opener() is not _caller()]
+        return [each for each in own if each.is_open() or each.opener() is not task_or_thread()]
 
     def half_issued(self) -> list[Step]:
         return [each for each in list(self.begun) if each.is_open()]
@@ -127,6 +129,8 @@ class Step(Turns):
         self.has_issued = False
         self.split_by = ""
         """A change that could not wait for its end."""
+        self.inherited_by = 0
+        """The number of one that has come in its middle, from a thread or task that it started."""
         self.ending = Ending(inside)
         self._exit, self.is_open = self.ending.end, self.ending.is_open
         self._waiting = threading.Lock()
@@ -179,6 +183,13 @@ class Step(Turns):
         self._exit(kind)
         self._closed.set_result(None)
 
+    def refuse_rest(self, change: str, remedy: str) -> NoReturn:
+        self.has_lost_a_part = True
+        raise Refused(
+            f"{change} has come in the middle of this `step()` block, whose stages could then see different "
+            f"versions: {remedy}"
+        )
+
     def _take_queue(self) -> CommandQueue:
         queue, self._queue = self._queue, None
         if not queue:
@@ -211,8 +222,8 @@ class Step(Turns):
         with self.steps.lock:
             self.steps.revoke_if_broken(queue.sequencer.revoke)
         self._ahead, self.is_kept = None, not queue.gate
-        self.number = line.number if isinstance(line, Step) else next(self.steps.numbers)
-        self.opener = weakref.ref(_caller())
+        self.number = next(self.steps.numbers)
+        self.opener = weakref.ref(task_or_thread())
         self._waiting.release()
         queue.sequencer.issuers.note_between_steps(calling_task())
         inside.set((*(each for each in inside.get() if each.is_open()), self))
@@ -227,7 +238,7 @@ def _has_outlived(blocks: list[Step]) -> bool:
     return bool(blocks) and (not blocks[-1].is_open() or any(each.ending.has_raised for each in blocks))
 
 
-def _caller() -> object:
+def task_or_thread() -> object:
     return calling_task() or threading.current_thread()
 
 
