@@ -79,6 +79,59 @@ def test_an_update_fails_with_its_command_though_another_has_seen_the_error(fn):
         assert serving(supervisor) is not touched and ask(supervisor) == 0
 
 
+async def drop_a_failed_task(model):
+    await asyncio.wait([asyncio.create_task(model.session.call(divmod, 1, 0).aio.get())])
+    gc.collect()
+
+
+async def keep_a_failed_future(model):
+    model.loads = await asyncio.wait([asyncio.wrap_future(model.session.call(divmod, 1, 0).fetch())])
+
+
+async def drop_a_failed_load(model):
+    await asyncio.wait([asyncio.create_task(model.session.aio.load_checkpoint("absent.safetensors"))])
+
+
+async def leave_a_push(model):
+    model.load = asyncio.create_task(model.session.aio.scatter(iter([1])))
+
+
+@pytest.mark.parametrize(
+    ("fn", "error"),
+    [
+        (drop_a_failed_task, "ZeroDivisionError"),
+        (keep_a_failed_future, "ZeroDivisionError"),
+        (drop_a_failed_load, "absent"),
+        (leave_a_push, "await that task"),
+    ],
+)
+def test_an_update_fails_with_a_task_whose_outcome_it_never_reads(fn, error):
+    with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
+        touched = serving(supervisor)
+        with pytest.raises(Exception, match=error):
+            supervisor.update(fn)
+        assert serving(supervisor) is not touched
+
+
+def test_an_update_may_leave_tasks_that_issue_nothing_or_that_it_has_cancelled():
+    async def fn(model):
+        jobs = asyncio.to_thread(int, "bad"), asyncio.Event().wait(), model.session.aio.scatter(iter([1]))
+        await asyncio.wait([asyncio.create_task(jobs[0])])
+        tasks = list(map(asyncio.create_task, jobs[1:]))
+        await asyncio.sleep(0)
+        tasks[-1].cancel()
+        model.load(1)
+
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.update(fn)
+        assert ask(supervisor) == 1
+
+
+def test_an_update_that_yields_is_refused():
+    with oarlock.Supervisor(Model, 1) as supervisor, pytest.raises(TypeError, match="yield"):
+        supervisor.update(lambda model: (yield model.load(1)))
+
+
 def wait_for(path):
     while not path.exists():
         time.sleep(0.01)

@@ -58,11 +58,22 @@ def cancel_once(task: Any) -> None:
         task.get_loop().call_soon(cancel_once, task)
 
 
+def has_unread_error(future: Any) -> bool:
+    return bool(future._log_traceback)
+
+
+def waiting_frames(task: Any) -> list[types.FrameType]:
+    """Those of the coroutines in which a task waits, the outermost first."""
+    frames, awaited = [], task.get_coro()
+    while type(awaited) is types.CoroutineType and awaited.cr_frame:
+        frames.append(awaited.cr_frame)
+        awaited = awaited.cr_await
+    return frames
+
+
 def _awaited_with_timeout(task: Any) -> Any:
     """The future that a task waits for in the `wait_for` of Python 3.11, or None."""
-    frame, awaited = None, task.get_coro()
-    while type(awaited) is types.CoroutineType:
-        frame, awaited = awaited.cr_frame, awaited.cr_await
+    frame = next(reversed(waiting_frames(task)), None)
     if frame and frame.f_code.co_name == "wait_for" and frame.f_globals.get("__name__") == "asyncio.tasks":
         return frame.f_locals["fut"] if "waiter" in frame.f_locals else None
     return None

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import inspect
 import logging
 import math
 import operator
@@ -162,6 +163,8 @@ class Supervisor(Generic[_T]):
     def _update_call(self, fn: Callable[[_T], object]) -> Waiter[_T]:
         if not callable(fn):
             raise TypeError(f"update needs a function that takes what set_up returned, not {fn!r}")
+        if inspect.isgeneratorfunction(fn) or inspect.isasyncgenfunction(fn):
+            raise TypeError(f"calling {fn!r} would run none of it: an update's function must not yield")
         if any(each.blocks.has_any(callers_gates()) for each in self._roster.serving):
             raise RuntimeError(
                 "update() would wait for the use() block that it is in: call it after the block"

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import contextlib
 import inspect
 import threading
@@ -16,6 +15,7 @@ from oarlock._controller.session import Session
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout, Run
 from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.update_loop import run_coroutine
 from oarlock._controller.supervision.waiter import Waiter
 from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import split_key
@@ -54,7 +54,7 @@ def apply(update: Update, session: Session, value: object) -> None:
     def call() -> None:
         _applying.set(update)
         if inspect.iscoroutine(returned := update.fn(value)):
-            asyncio.run(returned)
+            run_coroutine(returned)
 
     # These stay if this raises, since the session is then ended.
     results.failures.is_anothers, results.failures.on_seen = is_anothers, note_seen
