@@ -1,8 +1,12 @@
-# A helper function keeps dropped values (open)
+# A helper function kept dropped values
 
 - **Found by** an independent check of clients' records, run by a model. 0.5.0 has it too.
 - **How it showed.** A script's step called a helper that read a global `Ref`. After 30 swaps of a 40 MB value, with every `Ref` dropped, each worker held 9 of them on Python 3.11, and all on 3.14.
 - **Cause.** Each call gets a fresh dict of globals. It holds the helper, whose `__globals__` it is, so only the cycle collector frees what the call captured. That counts objects, not bytes.
-- **No fix was built.** Emptying the dict after the call would break the closures, generators and threads that outlive it. Collecting whenever a freed value is still referred to would stop
-  every stream of a worker for a walk of its whole heap, while it serves.
-- **Test.** `test_a_dropped_value_that_a_helper_function_has_read_is_freed_at_once`, an expected failure.
+- **Rejected.** Always emptying the dict would break the closures, generators and threads that outlive the call. A full collection would stop every stream for a walk of the worker's heap.
+  One of only the young objects misses the cycle once another stream's collection has aged it.
+- **Fix.** As a command ends, the worker does the collector's sum for those few objects: the call's functions, cells and globals, and the small containers between them. One whose references all come from the others, and that nothing in use leads to, is garbage.
+  Any other holder, even a weak one, counts as a use. So a miss can only keep memory, and never take a variable from live code.
+- **Still open.** A cycle that is in use at that moment, as when the command returns its helper, is left to the collector. So is one through an instance, or a container of over 64 items.
+- **Cost.** See [the costs](what-the-fixes-of-0.8-cost.md).
+- **Tests.** tests/codec/test_cycles.py.

@@ -12,9 +12,10 @@ import threading
 import weakref
 from collections.abc import Callable
 from functools import lru_cache, partial
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import Any
 
+from oarlock._codec.cycles import Filled
 from oarlock._codec.sent_modules import EDITED, check_globals
 from oarlock._compat.bytecode import variables_by_offset
 
@@ -73,6 +74,7 @@ class _Loading(threading.local):
     undo: list[tuple[Any, ...]] | None = None
     """Functions, each with its arguments."""
     held: _Withheld | None = None
+    filled: Filled | None = None
 
 
 _loading = _Loading()
@@ -94,6 +96,18 @@ def load_or_undo(load: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         _loading.undo = None
         if _loading.held:
             _stop_withholding()
+
+
+def collect_filled() -> Filled:
+    """For a stream's thread, which must empty the list after each command."""
+    _loading.filled = []
+    return _loading.filled
+
+
+def note_filled(function: FunctionType) -> None:
+    """Not those that a command unpickles itself, since it may last."""
+    if _loading.undo is not None and _loading.filled is not None:
+        _loading.filled.append((weakref.ref(function), function.__globals__))
 
 
 def withhold(keys: set[Any], names: set[str]) -> None:

@@ -12,7 +12,9 @@ from time import monotonic
 from types import CoroutineType
 from typing import Any
 
+from oarlock._codec import cycles
 from oarlock._codec.decoder import POSITIONAL, Decoder, Stale
+from oarlock._codec.namespaces import collect_filled
 from oarlock._collectives import permits
 from oarlock._collectives.context import this_worker
 from oarlock._health.status_table import CORES, ENTERED_IN
@@ -105,7 +107,7 @@ class Executor:
         health, handlers, finish = self._health, self._handlers, self._health.done.finish
         wait, receive, call_in_turn = self._source.wait, self._source.receive, self._decoder.call_in_turn
         health.adopt_thread()
-        look_at_s = 0.0
+        look_at_s, filled = 0.0, collect_filled()
         while True:
             # A controller that has just had an answer is likely to issue a command or two and ask again.
             if (is_eager := health.command < self._eager_until) and (frames := receive()):
@@ -141,6 +143,8 @@ class Executor:
                     handlers[kind](detail, number, payload)
                 if expire_permit() or health.pending:
                     permits.end_command(health)
+                if filled:
+                    cycles.release(filled)
                 # Each check of the lease covers one command's result and the next one's start.
                 if not finish(health.command):
                     health.finish(health.command)
