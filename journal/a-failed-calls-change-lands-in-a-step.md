@@ -1,4 +1,4 @@
-# A failed call's change lands in a later step
+# A failed call's change landed in a later step
 
 **Found by** an independent check of the fixes to steps, run by a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A call stores nothing if one of its arguments fails, but the controller notes the change when it issues the call.
 
-**Still open.** Doubting every such change would refuse healthy steps. The constants would have to go ahead of the call, in a definition.
+**Fix.** A new constant always goes ahead of its call, in a definition. Two shortcuts had skipped that, and both are deleted: one for a class that also has a mutable variable, and one for an only stream whose constants keep changing.
+Doubting the change afterwards would have refused healthy steps.
 
-**Test.** `test_a_change_whose_first_call_lacked_its_input_splits_no_later_step`, an expected failure.
+**Cost.** A call that changes a constant is two commands. See [the costs](what-the-fixes-of-0.8-cost.md).
+
+**Test.** `test_a_change_whose_first_call_lacked_its_input_splits_no_later_step`.

@@ -185,8 +185,8 @@ def test_a_swap_that_has_outlived_its_step_is_refused_and_ends_nothing(pipeline)
     assert pipeline.answer_again() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change counts as brought once it is issued")
-def test_a_change_whose_first_call_lacked_its_input_splits_no_later_step():
+@pytest.mark.parametrize(("options", "earlier"), [({}, []), ((), [2, 3, 4])])
+def test_a_change_whose_first_call_lacked_its_input_splits_no_later_step(options, earlier):
     class Scaled:
         def run(self, *_):
             return scale + len(options)
@@ -194,16 +194,19 @@ def test_a_change_whose_first_call_lacked_its_input_splits_no_later_step():
         def add(self, rank):
             return oarlock.recv(rank) + self.run()
 
-    scale, options = 1, {}
-    with oarlock.Session(2, on_error=bool) as session, contextlib.suppress(oarlock.Refused):
+    scale = 1
+    with oarlock.Session(2, on_error=bool) as session:
         scaled = session.call(Scaled)
+        for each in earlier:
+            scale = each
+            session.send(Scaled.run, scaled)
         scale = 100
         session.call(Scaled.run, scaled, session.call(int, "x")).fetch().exception()
         session.recover()
         with session.step():
             session.on(0).send(lambda scaled: oarlock.send(scaled.run(), 1), scaled)
             answer = session.on(1).call(Scaled.add, scaled, 0)
-        assert answer.get() in (2, 200)
+        assert answer.get() == 200
 
 
 def test_a_step_whose_first_call_a_change_has_overtaken_is_not_refused():

@@ -251,9 +251,7 @@ class CallPickler(Pickler):
             self.also = shared_globals([self.captures[id(each)] for each in self.functions], shared)
         last: LastCall = (first := self.pins[0]).last
         if last.ids != [Marker.found_assigned, *map(id, self._captured_objects(last.has_helpers))]:
-            last = first.last = self._find_marks(last, first.earlier)
-        elif last.changes:
-            first.last = last._replace(changes=0)
+            last = first.last = self._find_marks(first.earlier)
         changed = known.changed_names(last.brought.marks) if known and last.tokens else []
         if last.brought.mutable or changed:
             self.prelude = self._prelude(last.brought.marks, changed)
@@ -284,15 +282,14 @@ class CallPickler(Pickler):
         probe.dump(value)
         return {sent.version for sent in probe.classes} | {*map(id, probe.functions)}
 
-    def _find_marks(self, latest: LastCall, earlier: dict[object, LastCall]) -> LastCall:
+    def _find_marks(self, earlier: dict[object, LastCall]) -> LastCall:
         """`earlier` has a few calls that began as this one does, by the ids of their pins."""
         last = earlier.get(key := (*map(id, self.pins),), NO_CALL)
         if last.ids != [Marker.found_assigned, *map(id, self._captured_objects(last.has_helpers))]:
             if len(earlier) >= _MAX_EARLIER:
                 earlier.clear()
             objects = self._captured_objects((marker := self._mark()).has_helpers)
-            before = latest if latest.brought is last.brought else last
-            last = earlier[key] = before.followed_by(marker, self.pins, objects)
+            last = earlier[key] = LastCall.of(marker, self.pins, objects)
         return last
 
     def _captured_objects(self, has_helpers: bool) -> list[Any]:

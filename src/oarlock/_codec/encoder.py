@@ -127,7 +127,7 @@ class Encoder:
                 form, payload = BLOCK, Serialized.of(pickler.written(), handles)
             if named:
                 is_final = len(ranks) < self._size or (is_value and self._sent.has_users(named))
-                is_due = is_final or (brought and not brought.mutable and self._goes_ahead(brought, pins[0]))
+                is_due = is_final or (brought and self._goes_ahead(brought))
                 if is_due and (ahead := self._variables(pickler, brought, is_final)):
                     brought = (brought or Brought({}))._replace(ahead=ahead)
                 self._sent.note_users(named, ranks)
@@ -155,16 +155,11 @@ class Encoder:
             return brought
         return brought._replace(remainder=self._definition(pickler, brought, pickler.classes, True))
 
-    def _goes_ahead(self, brought: Brought, first: Any) -> bool:
-        """A new constant does, so that no other stream, even a later one, has to wait for the command's end.
-
-        An only stream does not pay for that again and again, unless the command may be withdrawn.
-        """
-        if self._known.called:
-            return bool(self._known.changed_names(brought.marks))
-        if self._known.has(brought) or (first.last.changes > 1 and not self._known.has_streams):
+    def _goes_ahead(self, brought: Brought) -> bool:
+        """A new constant does, since a call stores nothing if it lacks an input, and else may last."""
+        if not self._known.called and self._known.has(brought):
             return False
-        return bool(self._known.differences(brought.marks))
+        return bool(self._known.changed_names(brought.marks))
 
     def _flatten(
         self, name: str | int, args: tuple[Any, ...], kwargs: dict[str, Any], pin: object, limit_bytes: int

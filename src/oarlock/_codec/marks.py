@@ -141,13 +141,12 @@ class LastCall(NamedTuple):
     tokens: dict[int, bytes]
     brought: Brought
     has_helpers: bool = False
-    changes: int = -1
-    """How many calls in a row have had other marks than the one before."""
     ids: Sequence[int] = ()
     """Those of the objects that it captured, until one of them dies. A dict that is gone errs safely."""
     held: Sequence[Any] = ()
 
-    def followed_by(self, marker: Marker, pins: list[Any], objects: list[Any]) -> LastCall:
+    @staticmethod
+    def of(marker: Marker, pins: list[Any], objects: list[Any]) -> LastCall:
         ids, marks = [marker.assignments, *map(id, objects)], marker.marks
         # A holder is found by the id of its cell or globals, so it must not outlive their classes.
         held = [weakref.ref(each, lambda _: marks.clear()) for each in pins]
@@ -158,10 +157,9 @@ class LastCall(NamedTuple):
                 held.append(each)
             elif type(each) not in (dict, list):
                 ids.clear()
-        changes = self.changes + 1 if marks != self.brought.marks else 0
         brought = Brought(marks, marker.mutable, checked=[-1])
         known_by = [] if marker.has_fields else ids
-        return LastCall(marker.tokens, brought, marker.has_helpers, changes, known_by, held)
+        return LastCall(marker.tokens, brought, marker.has_helpers, known_by, held)
 
 
 NO_CALL = LastCall({}, Brought({}))
