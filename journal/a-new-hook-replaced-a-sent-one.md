@@ -8,7 +8,8 @@
 
 **Fix.** Each worker starts that counter at a number drawn from its generation and rank. The first version gave all ranks one number, so that equal models would pickle alike. An independent check of it, run by a model, then lost a hook between two ranks.
 
-**Still open.** Unpickling a `RemovableHandle` moves the counter to just behind it, and so into its maker's range. Drawing a number for each hook would close that, but `torch.compile` traces that constructor, so it was not tried.
+Unpickling a `RemovableHandle` still raised the counter to just behind it, and so into its maker's range. So workers' numbers are negative, which no controller follows, and a worker's own counter follows nobody.
+Drawing a number for each hook was rejected, since `torch.compile` traces that constructor.
 
 **Cost.** Models with hooks pickle differently on each rank.
 

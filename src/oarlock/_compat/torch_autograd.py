@@ -3,10 +3,7 @@
 from __future__ import annotations
 
 import contextvars
-import hashlib
 import sys
-
-from oarlock._compat.imports import when_imported
 
 
 def context_of_backward() -> contextvars.Context:
@@ -16,9 +13,3 @@ def context_of_backward() -> contextvars.Context:
         if isinstance(found, contextvars.Context):
             return found.copy()
     return contextvars.Context()
-
-
-def number_hooks_apart(generation: str, rank: int) -> None:
-    """Torch keys hooks by a count, so a new one would replace one that came from another process."""
-    first = int.from_bytes(hashlib.sha256(f"{generation} {rank}".encode()).digest()[:7])
-    when_imported(lambda hooks: setattr(hooks.RemovableHandle, "next_id", first), "torch.utils.hooks")

@@ -12,11 +12,9 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from xxhash import xxh3_64_intdigest
-
 from oarlock._codec.compiled import note_tied
 from oarlock._collectives import api
-from oarlock._collectives.context import current, this_worker
+from oarlock._collectives.context import current
 from oarlock._collectives.handles import GroupHandle
 from oarlock._collectives.held_signals import run_or_hold
 from oarlock._compat.imports import when_imported
@@ -45,16 +43,9 @@ def install() -> None:
     """Registers the backend as soon as this process has imported torch, which may be now."""
     when_imported(_register, C10D_MODULE)
     when_imported(lambda saver: reroute_background_saves(saver, _route_for_save), SAVER_MODULE)
-    when_imported(_number_hooks_apart, "torch.utils.hooks")
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(lambda tracer: guard_copied_globals(note_tied, tracer), TRACER_MODULE)
     when_imported(lambda _: hide_from_compiler(run_or_hold), TRACER_MODULE)
-
-
-def _number_hooks_apart(hooks: Any) -> None:
-    """A module keeps its hooks by number, so a new one would replace one that another process had added."""
-    generation = this_worker().health.spec.generation
-    hooks.RemovableHandle.next_id += xxh3_64_intdigest(generation.encode()) >> 2
 
 
 def ignore_master_address() -> None:

@@ -15,7 +15,7 @@ from typing import NoReturn
 from oarlock._collectives import api, context, tracing  # noqa: F401 (for commands: the template loads them)
 from oarlock._collectives.links import ENDED_KEY, Links
 from oarlock._compat.generators import reseed_libraries
-from oarlock._compat.torch_autograd import number_hooks_apart
+from oarlock._compat.torch_hooks import number_hooks_apart
 from oarlock._health.rendezvous import join
 from oarlock._health.status_table import JOINED, RUNS_ALONE, StatusTable
 from oarlock._health.stream_health import start_health
