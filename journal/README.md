@@ -243,7 +243,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
   [A small reply carried the weights](a-small-reply-carried-the-weights.md) ·
   [A ref that clean-up code still held was freed, and its `get` hung](ref-freed-under-a-finalizer.md) ·
   [A failed async command kept its arguments](a-failed-async-command-kept-its-arguments.md) ·
-  [A helper function keeps dropped values (open)](a-helper-function-kept-dropped-values.md)
+  [A helper function kept dropped values](a-helper-function-kept-dropped-values.md)
 - **Polls,** before [a later rule](values-are-taken-at-the-call.md) replaced these fixes:
   [Timed-out `get`s piled up on the workers](timed-out-gets-piled-up.md) ·
   [Polls never got a finished value while another stream worked](polls-that-never-ended.md) ·
@@ -602,7 +602,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An `exclusive` block that had ended excused a change in a step](an-ended-exclusive-block-excused-a-change.md) | Only an open block does now. |
 | [A session's `recover()` ends another stream's long command](recover-ends-another-streams-long-command.md) | Open: the only known cure would hide hangs again. |
 | [Blocks inside one step shared their values](inner-steps-share-their-values.md) | Every block now has its own number. |
-| [A failed call's change lands in a later step](a-failed-calls-change-lands-in-a-step.md) | Open: a change counts as brought once it is issued. |
+| [A failed call's change landed in a later step](a-failed-calls-change-lands-in-a-step.md) | A new constant now always goes ahead of its call. |
 | [A swap that a step started in the background split it](a-steps-background-swap-splits-it.md) | A change is a step's own only if one thread or task opened both. |
 | [`copies=2` was confirmed with one copy](two-copies-were-confirmed-with-one.md) | A named number of copies is met, or the save is refused. |
 | [A save's own tidying released it](a-saves-tidying-released-it.md) | Tidying is no longer a release. |
@@ -721,7 +721,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [The allocator's arenas passed for a leak](arenas-passed-for-a-leak.md) | Each session's threads take other arenas of glibc's, and each arena keeps 2 or 3 MiB that were freed. |
 | [Compiled code kept an earlier call's globals](compiled-code-kept-an-earlier-calls-globals.md) | Our hook guarded a traced function's globals through the very dict that it had when traced. |
 | [Expired requests filled the workers' memory](expired-requests-filled-workers-memory.md) | A withdrawal freed its room in the line at once, but a worker drops staged bytes only between commands. |
-| [Importing an edited module anew is refused](importing-anew-is-refused.md) | [The record of its version](a-deploy-gave-ranks-different-imports.md) is never replaced, and the hook that makes it sits in the loader. |
+| [Importing an edited module anew was refused](importing-anew-is-refused.md) | A rank's second import of a file counts as a reload. |
 | [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
 | [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |

@@ -1,7 +1,6 @@
 """The stages of one `step` block see one version, whoever makes a change meanwhile."""
 
 import asyncio
-import contextlib
 import contextvars
 from concurrent.futures import ThreadPoolExecutor
 

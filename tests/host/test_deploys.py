@@ -1,6 +1,6 @@
 """Files that change under a running generation."""
 
-import importlib
+import importlib.util
 import sys
 
 import pytest
@@ -73,9 +73,15 @@ def test_a_file_that_no_rank_could_import_may_be_mended(current):
         assert session.call(scale).gather() == [100, 100]
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="the first version stays on record")
 def test_all_ranks_may_drop_an_edited_module_and_import_it_again(current):
     with oarlock.Session(2) as session:
         session.call(lambda: (scale(), bool(sys.modules.pop("layer")))).gather()
         edit(current)
         assert session.call(scale).gather() == [100, 100]
+
+
+def test_a_command_may_return_a_modules_spec(current):
+    with oarlock.Session(1) as session:
+        spec = session.call(importlib.util.find_spec, "layer").get()
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    assert module.SCALE == 1

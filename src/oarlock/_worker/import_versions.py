@@ -32,11 +32,18 @@ _TICK_S = 2
 """The coarsest of file systems' clocks."""
 
 
+class _Hook(partial[None]):
+    """Stands for a loader's `exec_module`. A copy of the loader has its own again."""
+
+    def __reduce__(self) -> Any:
+        return getattr, (self.args[0], "exec_module")
+
+
 class ImportVersions:
     """An import hook that finds what `PathFinder` would."""
 
     def __init__(self, store: Store, rank: int, host: str) -> None:
-        self._host = host
+        self._host, self._imported = host, set[str]()
         self._store, self._rank, self._pid, self._began_s = store, rank, os.getpid(), time.time() - _TICK_S
         folders = os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages()
         self._installed = tuple(f"{each}/" for each in (*folders, Path(__file__).parents[1]))
@@ -47,7 +54,7 @@ class ImportVersions:
     def find_spec(
         self, name: str, path: Sequence[str] | None = None, target: object = None
     ) -> ModuleSpec | None:
-        """A reload has a `target`, and asks for whatever is there now."""
+        """A reload has a `target`, and asks for whatever is there now. So does a second import of a file."""
         if target or os.getpid() != self._pid or sys.is_finalizing() or is_within(name, received):
             return None
         if is_preloading() or (path and all(each.startswith(self._installed) for each in path)):
@@ -57,7 +64,8 @@ class ImportVersions:
             self._installed
         ):
             return None
-        vars(spec.loader)["exec_module"] = partial(self._execute, spec.loader, spec.origin)
+        if spec.origin not in self._imported:
+            vars(spec.loader)["exec_module"] = _Hook(self._execute, spec.loader, spec.origin)
         return spec
 
     def _execute(self, loader: Any, file: str, module: ModuleType) -> None:
@@ -70,6 +78,7 @@ class ImportVersions:
                 is_counted = bool(self._store.add(f"{key}/ranks", 1))
                 self._compare(key, file)
             loader.exec_module(module)
+            self._imported.add(file)
         except Exception:
             with contextlib.suppress(OarlockError, OSError):
                 if is_counted and not self._store.add(f"{key}/ranks", -1):
