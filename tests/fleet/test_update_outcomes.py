@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import gc
 import time
 import weakref
@@ -59,8 +60,57 @@ async def fail_and_catch_in_await(model):
         await model.session.call(divmod, 1, 0).fetch()
 
 
+def catch_from_a_pool(model):
+    with ThreadPoolExecutor(1) as pool, contextlib.suppress(oarlock.CommandError):
+        pool.submit(model.session.call(divmod, 1, 0).fetch().result).result()
+
+
+async def catch_from_an_executor(model):
+    with contextlib.suppress(oarlock.CommandError):
+        await asyncio.get_running_loop().run_in_executor(
+            None, model.session.call(divmod, 1, 0).fetch().result
+        )
+
+
+async def catch_in_a_task(model):
+    await asyncio.gather(fail_and_catch_in_await(model), asyncio.to_thread(fail_and_catch, model))
+
+
+def catch_around_a_block(model):
+    fail_and_catch(model)
+    with model.session.exclusive():
+        model.load(1)
+    fail_and_catch(model)
+
+
+def fail_in_a_job(model):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(contextvars.copy_context().run, model.session.call(divmod, 1, 0).get)
+
+
+def catch_after_a_block(model, depth=None):
+    stream = model.session.stream(depth=depth)
+    with model.session.exclusive():
+        stream.send(dict.update, model.weights, value=1)
+        rest = stream.call(divmod, 1, 0)
+    read_failed(rest)
+
+
+def catch_after_a_block_with_a_depth(model):
+    catch_after_a_block(model, 1)
+
+
 @pytest.mark.parametrize(
-    "fail", [fail_and_catch, fail_and_catch_in_sync, fail_in_a_task, fail_and_catch_in_await]
+    "fail",
+    [
+        fail_and_catch,
+        fail_and_catch_in_sync,
+        fail_and_catch_in_await,
+        catch_from_a_pool,
+        catch_from_an_executor,
+        catch_in_a_task,
+        catch_around_a_block,
+    ],
 )
 def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(fail):
     with oarlock.Supervisor(Model, 2, on_error=id) as supervisor:
@@ -70,13 +120,37 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         assert supervisor.replace() is not first
 
 
-@pytest.mark.parametrize("fn", [fail_for_another_thread, fail_until_forgotten])
+@pytest.mark.parametrize(
+    "fn",
+    [
+        fail_for_another_thread,
+        fail_until_forgotten,
+        fail_in_a_task,
+        fail_in_a_job,
+        catch_after_a_block,
+        catch_after_a_block_with_a_depth,
+    ],
+)
 def test_an_update_fails_with_its_command_though_another_has_seen_the_error(fn):
     with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
         touched = serving(supervisor)
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
             supervisor.update(fn)
         assert serving(supervisor) is not touched and ask(supervisor) == 0
+
+
+@pytest.mark.parametrize("take", [serving, oarlock.Supervisor.current])
+def test_an_update_that_catches_what_broke_off_its_block_fails(take):
+    def fn(model):
+        with contextlib.suppress(KeyError), model.session.exclusive():
+            model.load(1)
+            raise KeyError
+
+    with oarlock.Supervisor(Model, 1, on_failure=id) as supervisor:
+        take(supervisor)
+        with pytest.raises(oarlock.SessionEnded):
+            supervisor.update(fn)
+        assert ask(supervisor) == 0
 
 
 async def drop_a_failed_task(model):

@@ -46,6 +46,8 @@ class Block:
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
         self.thread: threading.Thread | None = None
+        self.barriers: list[dict[int, int]] = []
+        """That of its start, and then that of its end."""
         self.may_split: Callable[[Step], bool] = lambda step: False
         self._enter, self._gate = enter, threading.Lock()
         self._gate.acquire()
@@ -116,6 +118,8 @@ class Exclusive:
         self.take_turn: Callable[[int], None]
         self.changes: dict[Block, tuple[int, bool]] = {}
         """What `make_one_change` was given, oldest first. While there is none, commands need not look."""
+        self.on_change: Callable[[Block], object] = bool
+        """Tells an update of each block that the program opens."""
         self._change_numbers = itertools.count(1)
         self.steps: list[Steps] = []
         self.wanted_until_s = 0.0
@@ -134,6 +138,7 @@ class Exclusive:
         number = next(self._change_numbers) << 1 | (0 if isinstance(block, Change) else IN_UPDATE)
         self.changes[block] = number, covers_all
         if isinstance(block, Change):
+            self.on_change(block)
             block.inherited = [each for each in inside.get() if each.opener() is not task_or_thread()]
             in_changes.set((*(each for each in in_changes.get() if each.is_open()), block))
 
@@ -246,6 +251,8 @@ class Exclusive:
     def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
         self.set_barrier()
         self.epoch += not all(each.is_from_line for each in {*blocks} ^ {*self.blocks})
+        for each in {*blocks} ^ {*self.blocks}:
+            each.barriers.append(self.barrier)
         self.blocks = blocks
 
     def shut(self) -> None:

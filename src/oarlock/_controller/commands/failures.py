@@ -104,6 +104,8 @@ class Failures:
         """During an update, whether the calling thread's `sync` must leave the error with that key unseen."""
         self.on_seen: Callable[[Failure], None] | None = None
         """During an update, called in the context of whoever has got an error."""
+        self.on_made: Callable[[Failure, BaseException], None] | None = None
+        """During an update, gets each exception that is made for a caller."""
         self.refusals = Refusals()
         self.ranks: dict[int, int] = {}
         """For each of `by_key`, a bit for each rank on which it has failed."""
@@ -179,6 +181,12 @@ class Failures:
         self.released.remove(key)
         self.by_key.pop(key, None)
         self.ranks.pop(key, None)
+
+    def error_for_caller(self, failure: Failure) -> CommandError:
+        error = failure.error()
+        if on_made := self.on_made:
+            on_made(failure, error)
+        return error
 
     def mark_seen(self, failure: Failure) -> None:
         if on_seen := self.on_seen:

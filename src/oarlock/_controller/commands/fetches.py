@@ -385,7 +385,9 @@ class Fetches:
     def _exception(self, error: Error) -> BaseException:
         if isinstance(error, BaseException):
             return error
-        return error.error() if isinstance(error, Failure) else error.error(self._generation.spec.generation)
+        if isinstance(error, Failure):
+            return self._failures.error_for_caller(error)
+        return error.error(self._generation.spec.generation)
 
     def _raise(self, error: Error) -> NoReturn:
         self._mark_seen(error)
@@ -478,7 +480,7 @@ class Fetches:
         if first:
             if first.streams:  # A fold has none. Only some workers might still know the key that it shows.
                 self._tell_seen(first)
-            raise first.error()
+            raise self._failures.error_for_caller(first)
 
     def close(self) -> None:
         """Once the generation has ended: the callbacks' thread reports what is left, and then stops."""

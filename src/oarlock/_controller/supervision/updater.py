@@ -8,22 +8,27 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar, copy_context
-from typing import Any, Generic, TypeVar
+from itertools import filterfalse
+from typing import Any, Generic, NoReturn, TypeVar
 
 from oarlock._controller.commands.failures import Failure
 from oarlock._controller.session import Session
+from oarlock._controller.supervision.catches import Catches
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout, Run
 from oarlock._controller.supervision.roster import Roster
 from oarlock._controller.supervision.update_loop import run_coroutine
 from oarlock._controller.supervision.waiter import Waiter
+from oarlock._health.mismatch import BROKEN_CHANGE
 from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import split_key
-from oarlock.errors import ResourceExhausted
+from oarlock.errors import CommandError, ResourceExhausted
 
 _T = TypeVar("_T")
 _SILENT_POLL_S = 0.05
 _GIVEN_UP = "the update was given up"
+_IN_A_BLOCK = "An update cannot catch an error of an `exclusive` block: try what may fail before the block."
+_UNCAUGHT = "To have an update go on after this error, catch it with `except` in the update's function."
 _applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
 """The update whose function the caller is in."""
 
@@ -33,7 +38,7 @@ def apply(update: Update, session: Session, value: object) -> None:
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     has_requests = bool(streams.exclusive.callers_block)
-    older_threads, caught = set(threading.enumerate()), set[Failure]()
+    older_threads, failures = set(threading.enumerate()), results.failures
 
     def is_earlier(key: int) -> bool:
         stream, command = split_key(key)
@@ -47,30 +52,48 @@ def apply(update: Update, session: Session, value: object) -> None:
     def is_in_fn() -> bool:
         return _applying.get() is update
 
-    def note_seen(failure: Failure) -> None:
-        if is_in_fn():
-            caught.add(failure)
-
     def call() -> None:
         _applying.set(update)
+        catches.own_frames.append(inspect.currentframe())
         if inspect.iscoroutine(returned := update.fn(value)):
+            catches.own_frames.append(returned.cr_frame)
             run_coroutine(returned)
 
     # These stay if this raises, since the session is then ended.
-    results.failures.is_anothers, results.failures.on_seen = is_anothers, note_seen
-    # An exclusive block is one change already, and leaves out the requests that wait for it to end.
-    with contextlib.nullcontext() if has_requests else session._as_one_change():
-        streams.pusher.saves.callers_claim = lambda: update.claim if is_in_fn() or not has_requests else None
-        copy_context().run(call)
-        streams.pusher.saves.callers_claim = lambda: None
-    streams.fetches.drain(streams.sequencers())
-    session._generation.check()
-    with results.lock:
-        failed = results.failures.by_key | results.failures.unseen
-    for key in sorted(failed):
-        if not is_earlier(key) and failed[key] not in caught:
-            streams.fetches._raise(failed[key])
-    results.failures.is_anothers = results.failures.on_seen = None
+    catches, failures.is_anothers = Catches(is_in_fn), is_anothers
+    failures.on_seen, failures.on_made = catches.note_seen, catches.note_made
+    streams.exclusive.on_change = catches.blocks.append
+    try:
+        # An exclusive block is one change already, and leaves out the requests that wait for it to end.
+        with contextlib.nullcontext() if has_requests else session._as_one_change():
+            streams.pusher.saves.callers_claim = lambda: (
+                update.claim if is_in_fn() or not has_requests else None
+            )
+            copy_context().run(call)
+            streams.pusher.saves.callers_claim = lambda: None
+        streams.fetches.drain(streams.sequencers())
+        session._generation.check()
+        with results.lock:
+            failed = failures.by_key | failures.unseen
+        for key in filterfalse(is_earlier, sorted(failed)):
+            if catches.is_in_a_block(key, has_depth=bool(streams.fetches.admission)):
+                _fail(session, failed[key], _IN_A_BLOCK)
+            if not catches.is_caught(failed[key]):
+                _fail(session, failed[key], _UNCAUGHT)
+        if any(each.begun_in and each.is_broken() for each in catches.blocks):
+            session._generation.fail(BROKEN_CHANGE)
+    finally:
+        failures.on_seen = failures.on_made = None
+        catches.forget()
+    failures.is_anothers, streams.exclusive.on_change = None, bool
+
+
+def _fail(session: Session, failure: Failure, remedy: str) -> NoReturn:
+    try:
+        session._streams.fetches._raise(failure)
+    except CommandError as error:
+        error.add_note(remedy)
+        raise
 
 
 def _await_earlier_commands(run: Run, session: Session) -> bool:
