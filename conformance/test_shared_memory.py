@@ -66,3 +66,22 @@ def test_a_derivative_of_zero_that_has_no_memory_travels_both_ways(session):
 
     assert session.call(curvature).get().tolist() == [0, 0]
     assert session.call(torch.Tensor.tolist, curvature()).get() == [0, 0]
+
+
+@pytest.mark.parametrize("other", [lambda x: x[1:], lambda x: x.view(torch.int32), torch.nn.Parameter])
+def test_autograd_sees_a_write_through_another_view(session, other):
+    def step(inputs, labels):
+        loss = (torch.ones(3, requires_grad=True) * inputs).sum()
+        with torch.no_grad():
+            labels.zero_()
+        loss.backward()
+
+    with pytest.raises(oarlock.CommandError, match="modified by an inplace operation"):
+        session.call(step, (tokens := torch.arange(4.0))[:-1], other(tokens)).get()
+
+
+def test_views_may_be_fetched_in_inference_mode(session):
+    with torch.inference_mode():
+        whole, row = session.put(VIEWS["a row"](torch.zeros(2, 2))).get()
+        row.add_(1)
+    assert whole.tolist() == [[0, 0], [1, 1]]

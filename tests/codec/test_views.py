@@ -76,6 +76,15 @@ def test_interleaved_views_that_share_no_element_arrive_dense_and_apart():
         assert not any(itertools.starmap(np.may_share_memory, itertools.combinations(got, 2)))
 
 
+def test_crops_and_columns_that_share_no_element_arrive_dense():
+    image = np.arange(3 * 8 * 8).reshape(3, 8, 8)
+    crops = [image[:, :2, :3], image[:, 1:3, 4:7], image[:, 2:5, 1:4], image[:, 5:, 2:6]]
+    table = image[0].astype(object)
+    for sent in (crops, [image[0, :, 0], image[0, ::3, 1]], [table[:, 0], table[::2, 1]]):
+        got = load(Serialized(sent).whole())
+        assert all(each.flags.c_contiguous for each in got) and all(map(np.array_equal, sent, got))
+
+
 def test_shifted_windows_leave_the_rest_of_their_rows_behind():
     tokens = np.arange(8 << 16).reshape(8, -1)
     serialized = Serialized([tokens[:, 5:133], tokens[:, 6:134]])

@@ -43,9 +43,9 @@ class Memory(ctypes.c_char * (1 << 46)):  # type: ignore[misc]
 
 
 class SharedMemory(Memory):
-    """Received `data` in which several arrays or tensors lie. The first tensor makes the `storage`."""
+    """Received `data` in which several arrays or tensors lie. The first tensor makes the rest."""
 
-    __slots__ = ("data", "has_only_tensors")
+    __slots__ = ("counter", "data", "has_only_tensors")
 
     @classmethod
     def over(cls, data: memoryview, has_only_tensors: bool) -> SharedMemory:

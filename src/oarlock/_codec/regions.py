@@ -2,11 +2,16 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from types import SimpleNamespace
+from typing import Any, NamedTuple
 
 import numpy as np
+
+_MOST_TESTS = 1_000_000
+_MOST_WORK: Any = 10_000
 
 
 class Region(NamedTuple):
@@ -48,6 +53,13 @@ class _Row(NamedTuple):
     """The one that goes from row to row."""
 
 
+class _Part(NamedTuple):
+    """Regions that are joined by the bytes that they share."""
+
+    stop: int
+    members: list[int]
+
+
 def _in_rows(regions: Sequence[Region]) -> tuple[int, list[_Row]]:
     """Cuts memory at their widest stride, and returns that. There are no rows if a cut would cross one."""
     row_bytes, origin = max(max(each.steps(), default=0) for each in regions), min(map(Region.start, regions))
@@ -67,6 +79,41 @@ def _in_rows(regions: Sequence[Region]) -> tuple[int, list[_Row]]:
 
 def overlapping(regions: Sequence[Region]) -> list[list[int]]:
     """Groups of their indices. No region shares a byte with one outside its group."""
+    return sorted(sorted(each) for group in _entangled(regions) for each in _parted(group, regions))
+
+
+def _parted(group: list[int], regions: Sequence[Region]) -> list[list[int]]:
+    """Tests pairs exactly, unless there are too many. Only the parts that reach a region's start are open."""
+    arrays = {index: _unreadable_array(regions[index]) for index in group}
+    closed, parts, tests = list[_Part](), list[_Part](), itertools.count()
+
+    def touches(index: int, other: int) -> bool:
+        try:
+            return next(tests) > _MOST_TESTS or np.shares_memory(arrays[index], arrays[other], _MOST_WORK)
+        except RuntimeError:  # It is too hard.
+            return True
+
+    for start, index in sorted((regions[index].start(), index) for index in group):
+        closed += [each for each in parts if each.stop <= start]
+        joined, apart = [_Part(regions[index].stop(), [index])], list[_Part]()
+        for each in (each for each in parts if each.stop > start):
+            # The likeliest are a whole buffer, and a neighbour.
+            others = itertools.chain(each.members[:2], reversed(each.members))
+            (joined if any(touches(index, other) for other in others) else apart).append(each)
+        members, *rest = sorted((each.members for each in reversed(joined)), key=len, reverse=True)
+        members += itertools.chain(*rest)
+        parts = [*apart, _Part(max(each.stop for each in joined), members)]
+    return [each.members for each in closed + parts if len(each.members) > 1]
+
+
+def _unreadable_array(region: Region) -> np.ndarray:
+    """One byte further on, since NumPy takes the address 0 for none."""
+    layout = {"shape": region.shape, "strides": region.strides, "typestr": f"|V{region.item_bytes}"}
+    return np.asarray(SimpleNamespace(__array_interface__={**layout, "data": (region.address + 1, True)}))
+
+
+def _entangled(regions: Sequence[Region]) -> list[list[int]]:
+    """Like `overlapping`, but by their bounds alone, within rows where there are any."""
     runs: list[list[int]] = []
     stop = 0
     for start, index in sorted((each.start(), index) for index, each in enumerate(regions)):
@@ -77,10 +124,10 @@ def overlapping(regions: Sequence[Region]) -> list[list[int]]:
     groups = []
     for run in (each for each in runs if len(each) > 1):
         if rows := _in_rows([regions[index] for index in run])[1]:
-            groups += [[run[at] for at in inner] for inner in overlapping([each.region for each in rows])]
+            groups += [[run[at] for at in inner] for inner in _entangled([each.region for each in rows])]
         else:
             groups.append(run)
-    return sorted(map(sorted, groups))
+    return groups
 
 
 def any_overlap(arrays: Sequence[np.ndarray]) -> bool:

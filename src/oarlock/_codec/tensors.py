@@ -145,7 +145,10 @@ def _from_bits(
 
     tensor = torch.empty(0, dtype=dtype, device="cpu")
     if isinstance(shared := bits.base, SharedMemory):
-        return tensor.set_(*_place_in(shared, bits), shape, _reopened(shape, strides, bits))
+        tensor.set_(*_place_in(shared, bits), shape, _reopened(shape, strides, bits))
+        # Autograd must see a write through any of them. Both `detach` and `data` keep its count of writes.
+        (view := shared.counter.detach()).data = tensor
+        return view
     storage = tensor.untyped_storage()
     if bits.size:
         storage = torch.from_numpy(bits.reshape(-1).view(np.uint8)).untyped_storage()
@@ -160,6 +163,7 @@ def _place_in(shared: SharedMemory, bits: np.ndarray) -> tuple[Any, int]:
     whole = np.frombuffer(shared.data, np.uint8)
     if shared.storage is None:
         storage = torch.from_numpy(whole).untyped_storage()
+        shared.counter = torch.empty(0, device="cpu")
         shared.storage = storage.clone() if shared.has_only_tensors else storage
     offset, rest = divmod(bits.ctypes.data - whole.ctypes.data, bits.itemsize)
     if rest:

@@ -1,0 +1,13 @@
+# Overlapping tensors hid a write from autograd
+
+**Found by** an independent check of the clients and connectors, run by a model.
+
+**How it showed.** A step got `tokens[:, :-1]` and `tokens[:, 1:]`, and masked the labels in place after its forward pass. The gradient was wrong, with no error. One process raises there, and 0.7.0 was right, since it sent copies.
+
+**Cause.** [Keeping the overlap](views-arrived-apart.md) made each tensor with `set_`, as `torch.load` does. So each had its own version counter.
+
+**Fix.** All tensors of a group are detached from one, which shares its counter. Torch does not say whether the sender's shared one, so they always do: that can only refuse a backward pass.
+
+**Cost.** Two more calls of torch for each overlapping tensor.
+
+**Test.** `test_autograd_sees_a_write_through_another_view`.
