@@ -6,6 +6,7 @@ Names are imported on first use, so that a local session can start its agent bef
 import importlib
 from typing import TYPE_CHECKING
 
+from oarlock._os import first_import as _first_import  # noqa: F401  (It notes this moment.)
 from oarlock._version import VERSION as __version__
 from oarlock.errors import (
     ChannelError,

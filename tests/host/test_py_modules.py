@@ -9,6 +9,7 @@ import stat
 import subprocess
 import sys
 import textwrap
+import time
 from pathlib import Path
 
 import pytest
@@ -369,3 +370,36 @@ def test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed(value, re
             with pytest.raises(oarlock.CommandError, match=r"sent\.SCALE, which differs .* Reload it"):
                 second.call(unscale, 5).get()
             assert second.call(importlib.reload(old).unscaler(), 5).get() == 6
+
+
+MODEL = """
+    from settings import SCALE
+    def round_trip(): return lambda x: unscale(x * SCALE)
+    def unscale(x): return x / SCALE
+"""
+
+
+def test_a_lambda_is_refused_if_another_sent_module_has_changed_its_globals(write):
+    write("settings.py", "SCALE = 2")
+    write("model.py", MODEL)
+    main = """
+        import oarlock, model, pathlib, pytest, settings
+        pathlib.Path(settings.__file__).write_text("SCALE = 200")
+        with oarlock.Session(1, py_modules=[model, settings]) as session:
+            with pytest.raises(oarlock.CommandError, match="model.SCALE, which differs"):
+                session.call(model.round_trip(), 7).get()
+    """
+    time.sleep(0.1)  # The file system's clock moves on.
+    subprocess.run([sys.executable, write("main.py", main)], check=True)
+
+
+def test_files_that_an_entry_script_wrote_before_python_began_are_not_edited(write):
+    write("model.py", MODEL)
+    main = """
+        import oarlock, model, settings
+        model.SCALE = 4
+        with oarlock.Session(1, py_modules=[model, settings]) as session:
+            assert session.call(model.round_trip(), 7).get() == 14
+    """
+    files = write("settings.py", "SCALE = 2"), sys.executable, write("main.py", main)
+    subprocess.run(["sh", "-c", 'sleep 0.1; touch "$0"; sleep 0.1; exec "$1" "$2"', *files], check=True)

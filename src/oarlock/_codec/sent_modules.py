@@ -30,7 +30,7 @@ received: set[str] = set()
 folders: set[str] = set()
 """Where a worker has those."""
 edited: set[str] = set()
-"""In a controller, those with a file that may have changed since it imported them."""
+"""In a controller, those that it sent along with a file that may have changed since its import."""
 EDITED = "__oarlock_edited__"
 """Marks a copy of such a module's globals."""
 _known_fields: WeakKeyDictionary[type, tuple[tuple[str, ...], str]] = WeakKeyDictionary()

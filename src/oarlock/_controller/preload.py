@@ -38,7 +38,8 @@ def load_modules(
                 _wait(generation, session.call(use_files, names, spec.generation), timer)
             # Only now. This lasts as long as the process, and a refused name may be a library's.
             sent_modules.sent.update(names)
-            sent_modules.edited.update(edited_sources(wanted.py_modules))
+            if any(edited_sources(wanted.py_modules)):  # Each may have taken values from another.
+                sent_modules.edited.update(module for module, _ in wanted.py_modules)
         if wanted.preload:
             with _refusing("preloading", spec):
                 _wait(generation, session.call(import_modules, wanted.preload), timer)

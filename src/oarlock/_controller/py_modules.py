@@ -13,6 +13,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import TypeAlias
 
+from oarlock._os import first_import
 from oarlock._os.file_changes import has_changed_since
 from oarlock._os.limits import exhaustion
 from oarlock._os.process_stat import program_began_s
@@ -105,9 +106,9 @@ def read_sources(sources: Sources) -> bytes:
 
 
 def edited_sources(sources: Sources) -> Iterator[str]:
-    """The modules whose files may have changed since this program began, and so since it imported them."""
-    began_s = program_began_s()
+    """The modules whose files may have changed since this program imported them."""
     for module, source in sources:
+        began_s = program_began_s() if module in first_import.EARLIER_MODULES else first_import.TIME_S
         try:
             root = Path(os.fsdecode(source))
             if has_changed_since(began_s, [*root.parents, *(path for _, path, _ in _walk(module, root))]):
