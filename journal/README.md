@@ -730,3 +730,9 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) | Nothing measurable for `serve`, and more for steps, messages and many views. |
+| [A session's first depth forgot what its classes held](a-first-depth-forgot-the-classes.md) | The next change passed for a first value, and so could split a step. |
+| [A swap that changed nothing refused an `aio.scatter`](a-swap-refused-an-aio-scatter.md) | Its variables are now captured again and compared, as a call's are. |
+| [`exec` made sent modules look edited](exec-made-sent-modules-look-edited.md) | A process keeps its shell's starting time. |
+| [A lambda brought another sent module's old constant](a-lambda-brought-another-modules-constant.md) | An edit of any sent module now counts for all. |
+| [Disjoint crops passed for overlapping](disjoint-crops-passed-for-overlapping.md) | Groups that bounds suggest are now tested pair by pair. |
+| [Overlapping tensors hid a write from autograd](views-hid-a-write-from-autograd.md) | They shared their memory, but not its count of writes. |

@@ -13,6 +13,6 @@ of such a class would have refused the requests that it kept out.
 
 Outside blocks nothing changes: calls on different streams may each mean their own value.
 
-**Cost.** An overtaken call pushes its arguments again. An `aio` call that cannot go at once pickles its classes' variables twice. An overtaken `aio.scatter` of objects whose class has a mutable variable is always refused.
+**Cost.** An overtaken call pushes its arguments again. An `aio` call that cannot go at once pickles its classes' variables twice.
 
 **Tests.** `test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back` and `test_such_an_aio_call_is_refused_unless_they_are_unchanged`.

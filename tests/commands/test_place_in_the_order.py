@@ -150,16 +150,19 @@ def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, n
 
 @pytest.mark.parametrize("depth", [None, 2])
 @pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2]), ([1], [1])])
-def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth):
+@pytest.mark.parametrize("is_scatter", [False, True])
+def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth, is_scatter):
     cls, set_factor = scaler()
     set_factor(old)
+
+    async def scatter(session):
+        return await session.aio.call(cls.apply, await session.aio.scatter([cls(), cls()]), 1)
 
     async def main(session):
         model = session.call(cls)
         async with session.aio.exclusive():
-            request = asyncio.create_task(
-                session.aio.call(cls.apply, model, 1), context=contextvars.Context()
-            )
+            call = scatter(session) if is_scatter else session.aio.call(cls.apply, model, 1)
+            request = asyncio.create_task(call, context=contextvars.Context())
             await asyncio.sleep(0)
             set_factor(new)
             await session.aio.send(cls.apply, model)

@@ -40,10 +40,13 @@ class Pipeline:
             return self.last(self.Model).get()
 
 
-@pytest.fixture(params=["one stream", "a depth", "two streams"])
+@pytest.fixture(params=["one stream", "a depth", "a later depth", "two streams"])
 def pipeline(request):
     with oarlock.Session(2, depth=4 if request.param == "a depth" else None) as session:
-        yield Pipeline(session, session.stream() if request.param == "two streams" else session)
+        made = Pipeline(session, session.stream() if request.param == "two streams" else session)
+        if request.param == "a later depth":
+            made.stream = session.stream(depth=4)
+        yield made
 
 
 def test_a_change_of_a_class_waits_for_a_half_issued_step(pipeline, monkeypatch):

@@ -15,7 +15,7 @@ import logging
 import marshal
 import re
 import weakref
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
@@ -116,6 +116,9 @@ class Known:
         for (_, name), table in () if were_loaded else self.unconfirmed.items():
             table[name], self._version = UNKNOWN, self._version + 1
         self.unconfirmed = {}
+
+    def of(self, holders: Iterable[Any]) -> Marks:
+        return {each: table for each in holders if (table := self._tables.get(each))}
 
     def note_first_values(self, marks: Marks) -> None:
         for holder, new in marks.items():

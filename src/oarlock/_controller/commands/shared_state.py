@@ -176,7 +176,8 @@ class SharedState:
         assert called
         is_in_block = bool(self._exclusive.blocks and self._exclusive.callers_block)
         with self._exclusive.lock:
-            is_new = not called.has(Brought(brought.marks))
+            if is_new := not called.has(Brought(brought.marks)):
+                called.note_first_values(self.known.of(brought.marks))  # From before the first depth.
             news = called.differences(brought.marks) if is_new and self._exclusive.has_steps else []
             for each in (called, self.known):
                 if brought.mutable and each.has_a_copy(brought.marks, brought.mutable):

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Any
 
+from oarlock._codec.definitions import Payload
 from oarlock._codec.values import Serialized, bundled
 from oarlock._controller.commands.gate import Prepared, Staged
 from oarlock._controller.commands.overtaken import Overtaken, captured_at
@@ -64,17 +65,32 @@ def capture_scatter(
 def _capture_shares(
     queue: CommandQueue, ranks: Ranks, shares: Iterable[Share], keep: bool
 ) -> Callable[[], Ref]:
-    captured, time_ns = list[Share](), time.monotonic_ns()
-    with queue.postponing() as definitions:
-        for take, owners in shares:
-            serialized = _serialize(queue, take(), owners, bool(keep))
-            serialized.copy_small_arrays(INLINE_BYTES)
-            captured.append(([serialized].pop, owners))
+    values = [(take(), owners) for take, owners in shares]
+
+    def capture() -> tuple[int, list[Payload], list[Serialized]]:
+        with queue.postponing() as definitions:
+            return time.monotonic_ns(), definitions, [_serialize(queue, *each, bool(keep)) for each in values]
+
+    time_ns, definitions, first = capture()
+    captured = list[Share]()
+    for serialized, (_, owners) in zip(first, values, strict=True):
+        serialized.copy_small_arrays(INLINE_BYTES)
+        captured.append(([serialized].pop, owners))
+
+    def define(time_ns: int, due: list[Payload], _pins: object = None) -> None:
+        """After a swap, the shares serve only if their classes' variables are the same."""
+        try:
+            with captured_at(time_ns):
+                queue.issue_definitions(due)
+        except Overtaken:
+            again = capture()
+            if any({each.digest for each in due} ^ {each.digest for each in again[1]}):
+                raise
+            define(*again)
 
     def issue() -> Ref:
         queue.send_place()
-        with captured_at(time_ns):
-            queue.issue_definitions(definitions)
+        define(time_ns, definitions)
         return place(queue, ranks, captured, keep)
 
     return issue
