@@ -622,7 +622,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [`drain --wait` gave up too soon](a-drains-wait-gave-up-too-soon.md) | It waits through cuts and pauses. |
 | [A dropped connection failed a save](a-dropped-connection-failed-a-save.md) | A save begins again if a host hangs up. |
 | [A restore's search held up its session's ending](a-search-held-up-an-ending.md) | A restore raises the ending at once. |
-| [`status` misses a part that has lost every copy](status-misses-a-lost-part.md) | Open: nobody is left to count it. |
+| [`status` missed a part that had lost every copy](status-misses-a-lost-part.md) | Each part's holders now look for the next. |
+| [Equal parts made all their hosts peers](equal-parts-made-all-hosts-peers.md) | Holders keep in touch in small groups. |
 | [The save checks excused too much](the-save-checks-excused-too-much.md) | They now follow each copy, and new runs do an operator's work. |
 | [A DNS fault stopped a move](a-dns-fault-stopped-a-move.md) | Spares are known by address as well as by name. |
 | [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |

@@ -1,4 +1,4 @@
-# `status` misses a part that has lost every copy
+# `status` missed a part that had lost every copy
 
 **Found by.** An independent check of the store and the operator's tools, run by a model.
 
@@ -6,7 +6,12 @@
 
 **Cause.** An agent knows and watches only the holders of its own parts. Nobody is left to count a part that has no holder.
 
-**Why it is open.** Each holder would have to watch all the value's hosts, up to 72, and ask them all about every value whenever one of them restarts. With 250,000 values that would hold up the repairs themselves.
-That was not built. The loss itself is within the promise, and the other parts go at the value's release or expiry.
+**Fix.** A value's parts form a ring, and each part's holders look for the next: where it last was, and failing that on all the value's hosts. Three misses in a row count. The duty moves with the copy.
+The count is apart from `short_values` in the JSON, since scripts wait for that to reach 0, and no repair can mend this.
 
-**Test.** `test_status_shows_a_value_that_has_lost_every_copy_of_a_part` in tests/saved/test_repairs.py, which is expected to fail.
+**Rejected.** Having each holder watch all the value's hosts, and ask about every value whenever one restarts, would hold up the repairs themselves. Taking turns at a fixed rate needs no trigger, and has a bound.
+
+**Cost.** A new request, `Look`, and a field in `Keep` and `Confirm`. An agent with values of several parts asks up to 100 questions a second, so counting all of 250,000 takes 40 minutes.
+A part that `drain --to` has moved is counted as missing once all the hosts that could point to it have gone, although a restore still finds it.
+
+**Tests.** `test_status_shows_a_value_that_has_lost_every_copy_of_a_part` and `test_a_part_is_missed_after_both_have_moved_but_not_for_moving`.

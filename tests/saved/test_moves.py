@@ -28,8 +28,7 @@ class Leaver:
             hold = holds.add(Terms(name, "owner", 600, 2, ["alias-of-b:1"]), [part := Part(1, name.encode())])
             hold.parts[part.name].entry = "its bytes"
             holds.confirm(name, {part.name: ["a:1", "b:1"]}, "a:1", 0)
-        self.repairs, holds.is_closing = repairs.Repairs(loop, b"", holds), True
-        self.repairs._callers = self
+        self.repairs, holds.is_closing = repairs.Repairs(loop, self, b"", holds), True
         self.repairs.leave()
         for _ in range(3):
             self.wait(0.25)

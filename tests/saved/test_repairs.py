@@ -1,7 +1,9 @@
 """Agents keep each saved value's number of copies by themselves, and operators see what they hold."""
 
 import contextlib
+import functools
 import json
+import queue
 import signal
 import subprocess
 import sys
@@ -12,11 +14,13 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import oarlock
+from oarlock._controller.saved.client import holds_client
 from oarlock._host.hold_check import Check
 from oarlock._host.hold_server import HoldServer
 from oarlock._host.holds import Holds
 from oarlock._io.loop import Loop
-from oarlock._protocol.holds import Held, Part, Share, Terms
+from oarlock._io.secret import load_secret
+from oarlock._protocol.holds import Held, Part, Renew, Share, Terms
 from tests.saved.agents import PATIENCE_S, await_values, check_on, held, save_two
 from tests.saved.values import LARGE, save, stored_bytes
 from tests.support.fleet import paused, until
@@ -187,11 +191,42 @@ def test_equal_parts_take_room_once_until_the_last_save_of_them_goes():
     assert not (holds.saved_bytes or holds.by_name or holds.by_peer)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an agent watches only the holders of its own parts"
-)
 def test_status_shows_a_value_that_has_lost_every_copy_of_a_part(agents):
     with oarlock.Session(2, hosts=(hosts := agents.add(2))) as session:
-        save(session, 1, copies=1)
+        saved = save(session, 1, copies=1)
     agents.stop(hosts[0])
-    until(lambda: held(hosts[1]).short_values, 8)
+    until(lambda: held(hosts[1]).broken_values == 1, PATIENCE_S)
+    assert "1 saved values lack a copy" in cli("status", "--hosts", hosts[1]).stdout
+    with urllib.request.urlopen(f"http://{agents.pages[hosts[1]]}/metrics") as page:
+        assert b"oarlock_saved_values_short 1" in page.read()
+    saved.release().result(PATIENCE_S)
+    assert not held(hosts[1]).broken_values
+
+
+def test_a_part_is_missed_after_both_have_moved_but_not_for_moving(agents):
+    hosts = agents.add(4, OARLOCK_SAVE_MIB="1")  # Each has room for one part.
+    old, new = hosts[:2], hosts[2:]
+    with oarlock.Session(2, hosts=old) as session:
+        save(session, 1, 600_000, copies=1)
+    for source, target in zip(old, new, strict=True):
+        cli("drain", source, "--to", target, "--wait").check_returncode()
+    with paused(agents.processes[new[0]].pid):
+        until(lambda: held(new[1]).broken_values, PATIENCE_S)
+    until(lambda: not any(held(host).broken_values for host in new), PATIENCE_S)
+
+
+def test_holders_of_a_part_that_is_equal_on_all_ranks_keep_in_touch_with_only_a_few(agents):
+    with oarlock.Session(8, hosts=(hosts := agents.add(8))) as session:
+        saved = session.save(session.put("the same")).result(PATIENCE_S)
+    answers = queue.Queue()
+    for host in hosts:
+        request = host, load_secret(), Renew(saved._terms.id), answers.put
+        holds_client().soon(functools.partial(holds_client().hosts.ask, *request))
+    peers = [answers.get(timeout=PATIENCE_S).hosts for _ in hosts]
+    assert [*map(len, peers)] == [3] * 8
+    for host in hosts[1:]:
+        agents.processes[host].terminate()
+    assert [agents.processes[host].wait(PATIENCE_S) for host in hosts[1:]] == [0] * 7
+    with oarlock.Session(1, hosts=hosts[:1]):
+        assert saved.release().result(PATIENCE_S)
+    await_values(hosts[:1], [0])

@@ -166,7 +166,8 @@ class Check:
 
     def _keep(self, name: str) -> Keep:
         is_last_resort = self._holds.is_closing and not self._is_safe(name)
-        return Keep(self.hold.terms, [self.hold.parts[name].part], self.hold.address, is_last_resort)
+        hold, next_parts = self.hold, [each for each in self.hold.next_parts if each.after == name]
+        return Keep(hold.terms, [hold.parts[name].part], hold.address, is_last_resort, next_parts)
 
     def _targets(self) -> Iterable[str]:
         """Holders that leave together share the order of spares, or each would add copies of its own."""

@@ -16,11 +16,12 @@ from functools import partial
 
 from oarlock._host.copier import Copier, Copy
 from oarlock._host.holds import Hold, Holds
+from oarlock._host.lost_parts import LostParts
 from oarlock._host.part_files import PartFiles
 from oarlock._host.repairs import Repairs
 from oarlock._host.shard_server import Entry
 from oarlock._io.byte_stream import ByteStream
-from oarlock._io.callers import PING, SILENCE_S, Watchdog
+from oarlock._io.callers import PING, SILENCE_S, Callers, Watchdog
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import SOFTWARE, Admission, Answer, Hello
@@ -29,13 +30,16 @@ from oarlock._metrics.totals import KEPT_NAMES, OTHERS
 from oarlock._protocol.agent import SavedStatus
 from oarlock._protocol.hold_addresses import translate
 from oarlock._protocol.holds import (
+    HELD,
     HOLD_REQUEST,
     OWN_FILE_BYTES,
+    ROUTE,
     SAVERS_CLAIM,
     VERSION,
     Confirm,
     Held,
     Keep,
+    Look,
     Release,
     Renew,
     Request,
@@ -68,7 +72,9 @@ class HoldServer:
         self._loop, self._generations, self._files = loop, generations, PartFiles()
         self.holds = Holds(capacity_bytes, resource.getrlimit(resource.RLIMIT_NOFILE)[1] // 4)
         self.copier = Copier(loop, secret, self._files)
-        self.repairs = Repairs(loop, secret, self.holds)
+        callers = Callers[Held](loop, ROUTE, HELD, translate)
+        self.repairs = Repairs(loop, callers, secret, self.holds)
+        self._lost_parts = LostParts(loop, callers, secret, self.holds)
         self._swept_s = time.monotonic()
         self.hear_workers: Callable[[], object] = bool
         """Takes in all that workers have sent so far."""
@@ -95,9 +101,11 @@ class HoldServer:
         if rest_bytes := holds.owners_bytes.total() - sum(owners.values()):
             owners[OTHERS] = owners.get(OTHERS, 0) + rest_bytes
         counts = holds.saved_bytes, holds.capacity_bytes, len(holds.by_id), len(holds.short)
-        return SavedStatus(
-            *counts, owners, self.repairs.problem * bool(holds.short), self.repairs.has_no_room
+        problem, broken = (
+            self.repairs.problem * bool(holds.short),
+            self._lost_parts.saves - holds.short.keys(),
         )
+        return SavedStatus(*counts, owners, problem, self.repairs.has_no_room, len(broken))
 
     def share(self, news: Share) -> Held:
         # If this process was paused, the message has waited since about the last sweep.
@@ -167,6 +175,7 @@ class HoldServer:
         if not request.source and not all(map(self.entry, names - offer.entries.keys())):
             return answer(Held(problem="its agent did not get a part from its worker"))
         hold = self.holds.add(terms, request.parts)
+        hold.keep_in_sight(request.next_parts)
         for name in names:
             hold.parts[name].entry = hold.parts[name].entry or offer.entries.get(name)
         self.copy(hold, {name for name in names if not hold.parts[name].entry}, request.source, answer)
@@ -254,6 +263,8 @@ class _Client:
             if request.claim != SAVERS_CLAIM:
                 self._tied.add((request.id, request.claim))
             answer(self._holds.renew(request.id, request.claim, time.monotonic(), request.token, self))
+        elif isinstance(request, Look):
+            answer(self._holds.look(request.id))
         elif isinstance(request, Signpost):
             self._holds.point_to(request.id, [request.holder])
             answer(Held())
@@ -261,6 +272,8 @@ class _Client:
             self._unconfirmed.discard(request.id)
             if isinstance(request, Confirm):
                 self._server.drop_offer(request.id)
+                if hold := self._holds.by_id.get(request.id):
+                    hold.keep_in_sight(request.next_parts)
                 answer(
                     self._holds.confirm(
                         request.id, request.places, request.address, time.monotonic(), request.spares

@@ -21,7 +21,7 @@ from dataclasses import dataclass, field
 
 from oarlock._host.shard_server import Entry
 from oarlock._protocol.hold_addresses import is_here
-from oarlock._protocol.holds import OWN_FILE_BYTES, SAVERS_CLAIM, Held, Part, Share, Terms
+from oarlock._protocol.holds import OWN_FILE_BYTES, SAVERS_CLAIM, Held, NextPart, Part, Share, Terms
 
 MAX_HOLDS = 250_000
 SLACK_S = 0.25
@@ -52,6 +52,10 @@ class Hold:
     """By claim, the tokens of its latest renewals. Its time counts from the last."""
     turn_s: float = math.inf
     """When this host will make a missing copy that it has left to another holder."""
+    next_parts: tuple[NextPart, ...] = ()
+
+    def keep_in_sight(self, parts: Iterable[NextPart]) -> None:
+        self.next_parts = (*{each.name: each for each in (*self.next_parts, *parts)}.values(),)
 
     @property
     def signposts(self) -> list[str]:
@@ -243,6 +247,11 @@ class Holds:
         held.released = self.released(save)
         return held
 
+    def look(self, save: str) -> Held:
+        """A copy that is not confirmed does not count, or a search would end short of the real holders."""
+        hold = self.by_id.get(save)
+        return self._answer(save, hold.held() if hold and hold.claims else Held())
+
     def renew(self, save: str, claim: str, now_s: float, token: bytes = b"", tie: object = None) -> Held:
         if not (hold := self.by_id.get(save)) or not hold.claims:
             return self._answer(save, Held())
@@ -288,11 +297,9 @@ class Holds:
 
     def release(self, save: str, claim: str, now_s: float) -> Held:
         self._ties.pop((save, claim), None)
-        if not (hold := self.by_id.get(save)):
-            return self._answer(save, Held())
-        # A copy that is not confirmed does not count, or the search would end short of the real holders.
-        had = self._answer(save, hold.held() if hold.claims else Held())
-        self._release(hold, claim, now_s)
+        had = self.look(save)
+        if hold := self.by_id.get(save):
+            self._release(hold, claim, now_s)
         return had
 
     def _release(self, hold: Hold, claim: str, now_s: float) -> None:

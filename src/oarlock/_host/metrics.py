@@ -91,7 +91,11 @@ class MetricsServer:
             ("saved_bytes", "Memory that saved values take.", saved.size_bytes),
             ("saved_capacity_bytes", "The quota for saved values.", saved.capacity_bytes),
             ("saved_values", "Saved values with a part here.", saved.values),
-            ("saved_values_short", "Those of them that lack a copy.", saved.short_values),
+            (
+                "saved_values_short",
+                "Those of them that lack a copy.",
+                saved.short_values + saved.broken_values,
+            ),
             ("draining", "1 if the host has been drained.", status.draining),
             ("healthy", "1 if the agent can start workers.", not status.problem),
         ):

@@ -18,8 +18,7 @@ from oarlock._host.hold_check import GRACE_S, Aim, Check, Round
 from oarlock._host.holds import Hold, Holds
 from oarlock._io.callers import Callers
 from oarlock._io.loop import Loop
-from oarlock._protocol.hold_addresses import translate
-from oarlock._protocol.holds import HELD, ROUTE, Held, Renew, Signpost
+from oarlock._protocol.holds import Held, Renew, Signpost
 from oarlock.errors import OarlockError
 
 _TICK_S, _RETRY_S = 0.25, 1.0
@@ -27,9 +26,8 @@ _AT_ONCE, _RETRIES_AT_ONCE = 32, 128
 
 
 class Repairs:
-    def __init__(self, loop: Loop, secret: bytes, holds: Holds) -> None:
-        self._loop, self._secret, self._holds = loop, secret, holds
-        self._callers = Callers[Held](loop, ROUTE, HELD, translate)
+    def __init__(self, loop: Loop, callers: Callers[Held], secret: bytes, holds: Holds) -> None:
+        self._loop, self._callers, self._secret, self._holds = loop, callers, secret, holds
         self._watched: set[str] = set()
         self._down: dict[str, tuple[float, str]] = {}
         """Since when each host has been out of reach, and why."""

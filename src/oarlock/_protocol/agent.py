@@ -129,6 +129,8 @@ class SavedStatus(Struct):
     """Why a missing copy has not been made."""
     is_stuck: bool = False
     """The host is draining, and has found no room for what is left."""
+    broken_values: int = 0
+    """Further ones that cannot be restored, since another of their parts is on no host within reach."""
 
 
 class HostStatus(Struct):

@@ -59,6 +59,15 @@ class Terms(Struct, array_like=True, gc=False):
     """Whether the handle names all of `spares`. Otherwise holders put up signposts at the first of them."""
 
 
+class NextPart(Struct, array_like=True, gc=False):
+    """The part that the holders of another keep in sight."""
+
+    after: str
+    name: str
+    hosts: list[str]
+    """Where to look first."""
+
+
 class Keep(Struct, tag=True, array_like=True):
     """Adds parts to a hold. Until that is confirmed, it lasts only as long as this connection."""
 
@@ -68,6 +77,7 @@ class Keep(Struct, tag=True, array_like=True):
     """The host to copy them from. If empty, this host's workers have offered them."""
     is_last_resort: bool = False
     """Otherwise a host that is draining takes no copy."""
+    next_parts: list[NextPart] = []
 
 
 class Confirm(Struct, tag=True, array_like=True):
@@ -80,6 +90,7 @@ class Confirm(Struct, tag=True, array_like=True):
     """Which of those this host is."""
     spares: list[str] = []
     """In place of those in its terms. They now include the hosts of all the other parts."""
+    next_parts: list[NextPart] = []
 
 
 class Share(Struct, tag=True, array_like=True):
@@ -125,6 +136,12 @@ class Signpost(Struct, tag=True, array_like=True):
     holder: str
 
 
+class Look(Struct, tag=True, array_like=True):
+    """From version 2. Asks what a host has of a value, and changes nothing."""
+
+    id: str
+
+
 class Held(Struct, array_like=True):
     names: list[str] = []
     """Of the parts that this host has, whole, under that claim. After a `Release`, those that it had."""
@@ -142,7 +159,7 @@ class Held(Struct, array_like=True):
     """It may hold values whose handles do not lead to it."""
 
 
-Request: TypeAlias = Keep | Confirm | Share | Renew | Release | Signpost
+Request: TypeAlias = Keep | Confirm | Share | Renew | Release | Signpost | Look
 HOLD_REQUEST, HELD = decoder_for(Request), decoder_for(Held)
 offer: Callable[[Block, str], Part]
 """In a worker: copies a part, and offers it to the agent under a save's id."""

@@ -161,6 +161,9 @@ def _print_fleet(fleet: Fleet) -> None:
             print(_printable(f"{host.host}: {host.problem}"))
         if count := host.saved.short_values:
             print(_printable(f"{host.host}: {count} saved values lack a copy. {host.saved.problem}"))
+        if count := host.saved.broken_values:
+            text = "saved values lack a copy of one part on any host that it can reach, and may be lost"
+            print(_printable(f"{host.host}: {count} {text}"))
 
 
 def _print_members(members: list[MemberStatus]) -> None:

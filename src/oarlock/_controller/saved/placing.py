@@ -22,12 +22,13 @@ from oarlock._io.addresses import is_loopback, join_address, normal_host, resolv
 from oarlock._io.byte_stream import deadline
 from oarlock._io.callers import Caller
 from oarlock._protocol.hold_addresses import is_here, on_machine
-from oarlock._protocol.holds import Confirm, Held, Keep, Part, Release, Share, Terms
+from oarlock._protocol.holds import Confirm, Held, Keep, NextPart, Part, Release, Share, Terms
 from oarlock.errors import OarlockError, PeerClosed, Refused, Unavailable
 
 Places: TypeAlias = dict[str, list[str]]
 _Round: TypeAlias = list[tuple[str, Keep | Confirm]]
 _SPARES, _MOST_FAILURES, _RESTARTS = 8, 32, 3
+_LEAST_GROUP = 4
 _RESTART_S = 0.05
 """Other connections that were dropped are found closed meanwhile."""
 _PATIENCE_S = 15.0
@@ -142,10 +143,19 @@ class Placing:
         save, terms = self._terms.id, self._terms
         further = [host for host in self._fleet.lasting_names(held) if host not in terms.spares]
         terms.spares = terms.spares + further
-        answers = yield [
-            (host, Confirm(save, {n: places[n] for n in names}, self._address(host), further))
-            for host, names in held.items()
-        ]
+        ring = itertools.pairwise([*places, next(iter(places))])
+        nexts = {
+            name: NextPart(name, other, places[other][: terms.copies])
+            for name, other in ring
+            if other != name
+        }
+
+        def confirmation(host: str, names: list[str]) -> Confirm:
+            groups = {name: _group_of(self._address(host), places[name], terms.copies) for name in names}
+            in_sight = [nexts[name] for name in names if name in nexts]
+            return Confirm(save, groups, self._address(host), further, in_sight)
+
+        answers = yield [(host, confirmation(host, names)) for host, names in held.items()]
         for (host, names), answer in zip(held.items(), answers, strict=True):
             if not {*names} <= {*answer.names}:
                 raise _failure("lost a copy", {host: answer if answer.problem else Held(problem="it let go")})
@@ -255,6 +265,12 @@ class Placing:
         if isinstance(outcome, OarlockError):
             self._release(Held(hosts=list(self._callers)))
         self._on_done(outcome)
+
+
+def _group_of(host: str, holders: list[str], copies: int) -> list[str]:
+    """Those that keep in touch with it. A part that is equal on all ranks can have hundreds of holders."""
+    groups = max(len(holders) // max(copies, _LEAST_GROUP), 1)
+    return holders[holders.index(host) % groups :: groups]
 
 
 def _failure(what: str, answers: dict[str, Held]) -> OarlockError:
