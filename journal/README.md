@@ -737,3 +737,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A lambda brought another sent module's old constant](a-lambda-brought-another-modules-constant.md) | An edit of any sent module now counts for all. |
 | [Disjoint crops passed for overlapping](disjoint-crops-passed-for-overlapping.md) | Groups that bounds suggest are now tested pair by pair. |
 | [Overlapping tensors hid a write from autograd](views-hid-a-write-from-autograd.md) | They shared their memory, but not its count of writes. |
+| [With a depth, a dropped `Ref` passed waiting commands](a-dropped-ref-passed-a-line.md) | A free now has a place in the line, from the moment that the program drops the `Ref`. |

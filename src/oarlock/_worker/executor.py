@@ -47,6 +47,7 @@ from oarlock._worker.command_source import ChannelSource
 from oarlock._worker.early_frees import EarlyFrees
 from oarlock._worker.event_loop import EventLoop
 from oarlock._worker.exceptions import describe
+from oarlock._worker.inert import is_inert
 from oarlock._worker.outcomes import Outcomes
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.replies import Replier
@@ -240,7 +241,11 @@ class Executor:
                 continue
             if type(key) is dict:
                 continue
-            if type(key) is tuple:
+            if type(key) is list:
+                key, streams = key
+                if not (_is_last_to_free(~key, streams) and is_inert(held, key)):
+                    continue
+            elif type(key) is tuple:
                 if self._early_frees.has_counted(key) or not _is_last_to_free(*key):
                     continue
                 key = key[0]

@@ -67,7 +67,7 @@ class _Sleeper:
 class Admission:
     def __init__(self, generation: Generation, exclusive: Exclusive) -> None:
         self._generation, self._exclusive, self.lock = generation, exclusive, exclusive.lock
-        self._lines = Lines(_expired)
+        self.lines = Lines(_expired)
         self._epoch, self._moved_s = exclusive.epoch, 0.0
         """Those of the entry that went last."""
         self._movers: dict[Line, _Sleeper] = {}
@@ -79,17 +79,17 @@ class Admission:
 
     def line_of(self, stream: int) -> Line:
         """Makes those that are missing, which have no depth yet."""
-        while len(self._lines.all) <= stream:
+        while len(self.lines.all) <= stream:
             line = Line(None, self._generation.results.done)
             mover = _Sleeper(self._generation, partial(self._move, line))
             with self.lock:
                 self._movers[line] = mover
-                self._lines.all += [line]
-        return self._lines.all[stream]
+                self.lines.all += [line]
+        return self.lines.all[stream]
 
     @property
     def calls(self) -> int:
-        return self._lines.serial
+        return self.lines.serial
 
     def has_set_barriers(self) -> bool:
         """For all blocks so far. Then no line has an entry from before the last."""
@@ -106,7 +106,7 @@ class Admission:
             sleeper.wake()
             sleeper.thread.join()
         with self.lock:
-            for line in self._lines.all:
+            for line in self.lines.all:
                 for entry in list(line.entries):
                     line.remove(entry)
                 line.run_chores()
@@ -177,7 +177,7 @@ class Admission:
                 if unit:
                     unit.has_waited |= is_full
                     if unit.has_waited and unit.expiry_s <= time.monotonic():
-                        self._lines.withdraw(unit, _expired(unit))
+                        self.lines.withdraw(unit, _expired(unit))
                 if not is_full or entry.reason:
                     return self._add(entry)
             if expiry_s <= time.monotonic():
@@ -188,25 +188,25 @@ class Admission:
 
     def _add(self, entry: Entry) -> bool:
         entry.epoch = self._exclusive.epoch
-        self._lines.add(entry)
+        self.lines.add(entry)
         self._clear_withdrawn()
         if entry.line.first() is entry and not entry.reason and self._begin(entry):
             entry.is_callers = True
             return True
-        self._lines.admit_if_next(entry)
-        if self._lines.watch(entry):
+        self.lines.admit_if_next(entry)
+        if self.lines.watch(entry):
             self._clock.wake()
         return False
 
     def _begin(self, entry: Entry) -> bool:
-        if not self._lines.may_go(entry):
+        if not self.lines.may_go(entry):
             return False
         if entry.line.chores:
             entry.line.run_chores()
         if entry.epoch != self._epoch:  # The block's own barrier came before earlier commands were numbered.
             self._exclusive.set_barrier()
             self._epoch = entry.epoch
-        self._lines.admit(entry)
+        self.lines.admit(entry)
         self._moved_s = time.monotonic()
         entry.is_begun = entry.is_attended = True
         return True
@@ -214,7 +214,7 @@ class Admission:
     def _finish(self, entry: Entry, result: Any) -> None:
         entry.on_numbered(result)
         entry.line.remove(entry)
-        for line in self._lines.all:
+        for line in self.lines.all:
             if (
                 line is not entry.line
                 and (first := line.first())
@@ -223,7 +223,7 @@ class Admission:
                 self._movers[line].wake()
 
     def _clear_withdrawn(self) -> None:
-        if self._lines.clear_withdrawn():
+        if self.lines.clear_withdrawn():
             self._wake_all()
 
     def _wake_all(self) -> None:
@@ -234,7 +234,7 @@ class Admission:
     def withdraw(self, unit: Unit, reason: Reason) -> None:
         """Hold `lock`."""
         if not self._generation.cause:
-            self._lines.withdraw(unit, reason)
+            self.lines.withdraw(unit, reason)
             self._clear_withdrawn()
 
     def leave(self, entry: Entry) -> None:
@@ -245,20 +245,20 @@ class Admission:
                 self._wake_all()
 
     def has_waiting(self, stream: int) -> bool:
-        return stream < len(self._lines.all) and bool(self._lines.all[stream].commands)
+        return stream < len(self.lines.all) and bool(self.lines.all[stream].commands)
 
     def after_waiting(
         self, line: Line, action: Callable[[], object], serial: int = 0, key: object = None
     ) -> None:
         """Has a quick `action` run once what is now in `line`, up to `serial`, has gone. Takes no lock."""
-        line.chores[key or object()] = serial or self._lines.serial, action
+        line.chores[key or object()] = serial or self.lines.serial, action
         line.numbering.limit = -1
         self._movers[line].wake()
 
     @contextlib.contextmanager
     def _markers(self, streams: Sequence[int], on_passed: Callable[[], object]) -> Iterator[set[Line]]:
         """Yields the lines that still have something of what is in them now."""
-        lines, key = [self._lines.all[each] for each in streams if each < len(self._lines.all)], object()
+        lines, key = [self.lines.all[each] for each in streams if each < len(self.lines.all)], object()
         ahead = {line for line in lines if line.entries or line.chores}
 
         def note_passed(line: Line) -> None:
@@ -302,7 +302,7 @@ class Admission:
 
     def _tick(self) -> float:
         with self.lock:
-            for stream, line in enumerate(self._lines.all):
+            for stream, line in enumerate(self.lines.all):
                 self._excuse_waits_for_inputs(stream, line)
             self._tell_monitor()
         return self._keep_deadlines()
@@ -321,17 +321,17 @@ class Admission:
         command is no fault while others merely wait, so the queue counts as full only while either goes on.
         """
         since_s, owing = time.monotonic() - _LATELY_S, dict[Line, set[int]]()
-        for line in self._lines.all:
+        for line in self.lines.all:
             line.withdrawn_at_s = {
                 ranks: at_s for ranks, at_s in line.withdrawn_at_s.items() if at_s > since_s
             }
-            ahead, ranks = self._lines.holding_up(line), set[int]().union(*line.withdrawn_at_s)
+            ahead, ranks = self.lines.holding_up(line), set[int]().union(*line.withdrawn_at_s)
             if line.full_at_s > since_s:
                 ranks.update(*[each.ranks.members for each in ahead.in_the_way()])
             if ranks:
                 owing.setdefault(ahead, set()).update(ranks)
         self._owing = owing
-        for stream, line in enumerate(self._lines.all):
+        for stream, line in enumerate(self.lines.all):
             if line in owing and line not in self._reported:
                 self._reported[line] = report = contextlib.ExitStack()
                 report.enter_context(
@@ -346,7 +346,7 @@ class Admission:
     def _keep_deadlines(self) -> float:
         with self.lock:
             self._generation.check()
-            next_s = self._lines.expire(time.monotonic())
+            next_s = self.lines.expire(time.monotonic())
             self._clear_withdrawn()
         return next_s
 
@@ -373,7 +373,7 @@ class Admission:
             in_the_way = line.in_the_way()  # First, since they may finish at any moment.
             if self._begin(entry):
                 return entry
-            if self._lines.is_behind_a_block(entry):
+            if self.lines.is_behind_a_block(entry):
                 self._end_if_stuck(entry)
             for running in in_the_way:
                 self._wake_when_finished(line, running)
@@ -394,7 +394,7 @@ class Admission:
         """As workers do at a barrier, which may hold back the very command that would stop a loop."""
         limit_s = self._generation.spec.command_timeout_s
         if time.monotonic() - max(self._moved_s, entry.called_s) > limit_s:
-            firsts = enumerate(line.first() for line in self._lines.all)
+            firsts = enumerate(line.first() for line in self.lines.all)
             ahead = next(stream for stream, first in firsts if first and first.epoch < entry.epoch)
             running = min(self._generation.results.done[ahead]) + 1
             text = (

@@ -15,7 +15,6 @@ import marshal
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import CancelledError
 from contextvars import ContextVar
 from functools import partial
 from typing import Any, NamedTuple, TypeAlias
@@ -25,22 +24,23 @@ from oarlock._codec.values import Serialized
 from oarlock._controller.commands.admission import WAITS, Admission
 from oarlock._controller.commands.deadlines import callers_timeout_s
 from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, from_line
+from oarlock._controller.commands.frees import Frees
 from oarlock._controller.commands.issuers import Issuer, recovered_at_s
-from oarlock._controller.commands.lines import Entry, Reason, Running, Unit
+from oarlock._controller.commands.lines import Entry, Running, Unit
 from oarlock._controller.commands.push_limits import PushLimits
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.refs import AliasedRef, Ref
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import Look, Post, Sequencer
+from oarlock._controller.commands.sequencer import Post, Sequencer
 from oarlock._controller.commands.steps import inside
 from oarlock._controller.commands.tickets import TooLate, ticket
+from oarlock._controller.commands.waiting_fetches import CANCELLED, Fetching, Unasked
 from oarlock._protocol import commands
 from oarlock._protocol.commands import DEFINE, INLINE_BYTES, SEND
 from oarlock.errors import Expired
 
 CommandQueue: TypeAlias = Any
 """That of queue.py, which imports this module."""
-_CANCELLED = Reason(CancelledError, "a command was cancelled while it waited, so it ran on no worker")
 _MANY_ISSUERS = 1024
 _one_unit: ContextVar[Unit | None] = ContextVar("oarlock_one_unit", default=None)
 
@@ -97,28 +97,6 @@ class Prepared(NamedTuple):
         return None if self.kind in (SEND, DEFINE) else queue.ref(number, self.ranks, remote or ())
 
 
-class AliasedRef(Ref):
-    """The ref of a command that has had to wait. Its `command` is 0 until that is numbered."""
-
-    __slots__ = ("entry", "known_on", "numbered")
-
-    def __init__(self, queue: CommandQueue, entry: _Command, alias: int) -> None:
-        super().__init__(queue, alias, entry.ranks)
-        self.command, self.entry = 0, entry
-        self.numbered: Ref | None = None
-        """Keeps the result."""
-        self.known_on: set[int] = set()
-        """The streams whose workers know the alias."""
-
-    def adopt(self, numbered: Ref) -> None:
-        self.numbered, self.inputs, self.involved = numbered, numbered.inputs, numbered.involved
-        self.command = numbered.command
-
-    def describe(self) -> str:
-        state = "was withdrawn" if self.entry.reason else "waits"
-        return super().describe() if self.command else f"the result of a command that {state}"
-
-
 class _Definition(Entry):
     """Workers may take as long over it as its caller's `busy` allows."""
 
@@ -131,7 +109,8 @@ class _Definition(Entry):
 class _Command(Entry):
     """With the caller's surroundings, which the line's thread takes on to number it."""
 
-    ref: AliasedRef | None = None
+    ref: Ref | None = None
+    """The twin of its ref."""
     unclaimed: Ref | None = None
     """Its result, if it was numbered before its caller had made `ref`."""
     staged: Staged | None = None
@@ -179,7 +158,7 @@ class _Command(Entry):
         if not (self.ref or self.is_callers):
             self.unclaimed = result
         elif self.ref and result:
-            self.ref.adopt(result)
+            self.gate.adopt(self.ref, result)
             for dependent in self.dependents:
                 if isinstance(dependent, Fetching):
                     dependent.on_added()
@@ -205,84 +184,6 @@ class _Recovery(_Command):
     def on_added(self) -> None:
         super().on_added()
         self.gate.recoveries += 1
-
-
-class Fetching(Entry):
-    """A fetch, and the line as its request and its future see it."""
-
-    def __init__(self, gate: Gate, ref: Ref, request: Request) -> None:
-        super().__init__(gate.line, bool)
-        self._gate, self._has_left = gate, False
-        self._held: tuple[Ref, Request] | None = ref, request
-        """The ref too, or the value could be freed ahead of this."""
-        self._source = ref.entry if isinstance(ref, AliasedRef) else None
-        if self._source and not request.needs:
-            self.inputs = [self._source]
-        self.may_cancel, self.called_s = bool(self.inputs and gate.line.depth), time.monotonic()
-
-    def on_added(self) -> None:
-        """Or its command has been numbered. From then on, that one's error is the request's."""
-        if self._held and self._held[0].command and not self._held[1].needs:
-            (ref, request), results = self._held, self._gate.results
-            with results.lock:
-                request.needs, request.inputs = (
-                    ((ref.command, ref.holders),),
-                    [ref.inputs] if ref.inputs else (),
-                )
-                results.advance(request)
-
-    def on_input_withdrawn(self, reason: Reason) -> None:
-        if self._held:
-            with self._gate.results.lock:
-                self._gate.results.settle(self._held[1], reason.kind(reason.text))
-        self.issue = bool
-        self.line.remove(self)
-
-    def leave(self) -> None:
-        self._gate.admission.leave(self)
-
-    def cancel(self) -> bool:
-        """Withdraws the command if it waits, and nobody else wants it. Returns `is_cancelled()`."""
-        self._has_left = True
-        if self._source:
-            self._gate.cancel(self._source)
-        return self.is_cancelled()
-
-    def is_wanted(self) -> bool:
-        return not self._has_left
-
-    def is_cancelled(self) -> bool:
-        """Whether its command or step was, and not just one whose result that needs."""
-        unit = self._source.unit if self._source else None
-        return bool(unit and unit.reason is _CANCELLED and not unit.lost_input)
-
-    def forget(self) -> None:
-        super().forget()
-        self._held = None
-
-
-class _Unasked(NamedTuple):
-    """Becomes a `Fetching`, which refers back to its request. That cycle would keep an unused one's ref."""
-
-    gate: Gate
-    ref: Ref
-
-    def ask(
-        self,
-        request: Request,
-        issue: Callable[[Ranks], int],
-        ranks: Ranks,
-        expiry_s: float,
-        look: Look | None,
-    ) -> int:
-        """Returns the fetch's number, or 0 if it waits."""
-        request.in_line = entry = Fetching(*self, request)
-        entry.issue = partial(issue, ranks) if request.needs else lambda: issue(self.ref.involved)
-        number = self.gate.admission.submit(entry, None, expiry_s, look, is_patient=False)
-        return 0 if number is WAITS else int(number)
-
-    def leave(self) -> None:
-        """It is in no line."""
 
 
 class _Revocation:
@@ -316,6 +217,8 @@ class Gate:
         self._aliases = itertools.count(commands.FIRST_ALIAS)
         self._change = 0, Unit()
         """The latest `exclusive` block that has had a command on this stream."""
+        self.frees = Frees(self.sequencer, admission.lines)
+        self.line.place_frees, self.sequencer.place_frees = self.frees.settle, self._place_frees
         self.sequencer.in_turn = partial(admission.after_waiting, self.line)
         self.line.numbering, self.sequencer.set_limit = self.sequencer.numbering, self.set_limit
         self.sequencer.needs_line, self.line.has_open_step = self.needs_line, self._has_open_step
@@ -325,8 +228,12 @@ class Gate:
         return any(step.unit and step.unit.is_admitted for step in self.sequencer.issuers.steps.half_issued())
 
     def needs_line(self) -> bool:
-        """Whether a call does even under the limit: to follow a chore, or to share its step's fate."""
-        return bool(self.line.chores or (inside.get() and self.sequencer.issuers.steps.callers_steps()))
+        """Whether a call does even under the limit: for a chore, a free or its step's fate."""
+        return bool(
+            self.line.chores
+            or self.frees.are_pending()
+            or (inside.get() and self.sequencer.issuers.steps.callers_steps())
+        )
 
     def set_limit(self, limit: int) -> None:
         """Under the limit, the commonest calls skip the line. So it is raised only if they pass nothing."""
@@ -394,6 +301,7 @@ class Gate:
         if brought:
             entry.check = partial(self.queue.streams.shared.swaps.admit, brought)
         if variables := brought and (brought.ahead or (brought.mutable and brought.remainder)):
+            variables.handles = self.twins(variables.handles)
             refs, entry.size_bytes = [*refs, *variables.handles], entry.size_bytes + variables.size_bytes
         if refs:
             entry.inputs = [ref.entry for ref in refs if isinstance(ref, AliasedRef) and not ref.command]
@@ -423,12 +331,39 @@ class Gate:
             return None
         ref = AliasedRef(self.queue, entry, next(self._aliases))
         with self.admission.lock:
+            twin = self.frees.twin_of(ref, None)
             if entry.is_waiting:
-                entry.ref = ref
+                entry.ref = twin
             elif numbered := entry.unclaimed:
                 entry.unclaimed = None
-                ref.adopt(numbered)
+                self.adopt(twin, numbered)
         return ref
+
+    def adopt(self, twin: Any, numbered: Ref) -> None:
+        self.frees.adopt(twin, numbered)
+        for each in filter(None, (twin, twin.original())):
+            each.adopt(numbered)
+
+    def twins(self, refs: Sequence[Ref]) -> list[Ref]:
+        """What an entry holds in their place."""
+        if not refs:
+            return []
+        self.admission.refuse_if_unsafe()
+        with self.admission.lock:
+            return [
+                gate.frees.twin_of(ref, self.queue.index) if (gate := ref.queue.gate) else ref for ref in refs
+            ]
+
+    def _place_frees(self, may_wait: bool) -> None:
+        exclusive = self.queue.streams.exclusive
+        if (self.sequencer.freed or self.frees.are_pending()) and not exclusive.is_held():
+            # Ctrl-C can land just after a call, which would leave the lock held, but not after unpacking.
+            (taken,) = map(exclusive.lock.acquire, [may_wait])
+            if taken:
+                try:
+                    self.frees.settle()
+                finally:
+                    exclusive.lock.release()
 
     def _join_unit(self, entry: _Command, has_result: bool, is_kept: bool, is_empty: bool) -> Unit:
         if entry.is_call:
@@ -475,8 +410,8 @@ class Gate:
 
     def name_alias(self, ref: Ref) -> None:
         """Before a command that uses `ref`. One whose command was withdrawn stays unknown, and so fails."""
-        if isinstance(ref, AliasedRef) and ref.numbered and self.queue.index not in ref.known_on:
-            pair = marshal.dumps((ref.key, ref.numbered.key))
+        if isinstance(ref, AliasedRef) and ref.command and self.queue.index not in ref.known_on:
+            pair = marshal.dumps((ref.key, ref.result_key))
             self.sequencer.issue(commands.CONFIGURE, commands.ALIAS, pair, self.sequencer.everyone)
             ref.known_on.add(self.queue.index)
 
@@ -493,7 +428,7 @@ class Gate:
         """Has a fetch go through the line, if it is ever asked for."""
         if not request.needs[0][0]:
             request.needs = ()
-        request.in_line = _Unasked(self, ref)
+        request.in_line = Unasked(self, *self.twins([ref]))
 
     @staticmethod
     def raise_if_withdrawn(ref: Ref) -> None:
@@ -515,7 +450,7 @@ class Gate:
             self.admission.refuse_if_unsafe()
             with self.admission.lock:
                 if not any(isinstance(each, Fetching) and each.is_wanted() for each in entry.dependents):
-                    self.admission.withdraw(entry.unit, _CANCELLED)
+                    self.admission.withdraw(entry.unit, CANCELLED)
 
     def revoke_for(self, entry: _Command) -> None:
         """A withdrawn command may have been one stage of several, so it counts as one that failed."""

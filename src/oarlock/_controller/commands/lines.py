@@ -121,6 +121,9 @@ class Line:
         self.running = OrderedDict[Unit, Running]()
         self.chores: dict[object, tuple[int, Callable[[], object]]] = {}
         """Quick actions, each due once the entries up to a serial have gone. Adding one needs no lock."""
+        self.kept: list[tuple[int, int, object]] = []
+        """A heap of what must last until the entries up to a serial have gone."""
+        self.place_frees: Callable[[], object] = bool
         self.withdrawn_at_s: dict[frozenset[int], float] = {}
         """For the ranks of each unit that had several and was lately withdrawn, when it was."""
         self.full_at_s = -math.inf
@@ -184,6 +187,10 @@ class Line:
                 action()
                 self.chores.pop(key, None)
 
+    def let_go(self) -> None:
+        while self.kept and self.kept[0][0] < (first.serial if (first := self.first()) else math.inf):
+            heapq.heappop(self.kept)
+
     def remove(self, entry: Entry) -> None:
         for each in entry.inputs:
             each.dependents.pop(entry, None)
@@ -215,6 +222,7 @@ class Lines:
 
     def add(self, entry: Entry) -> None:
         line, unit = entry.line, entry.unit
+        line.place_frees()
         for each in entry.inputs:
             each.dependents[entry] = None
         # With no call among them, Ctrl-C cannot part these.

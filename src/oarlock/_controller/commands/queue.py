@@ -205,7 +205,7 @@ class CommandQueue:
                 captured_ns.set(fn.time_ns if type(fn) is Captured else began_ns)
             if self.gate and not from_line.get():
                 self.check(refs, ranks)
-                admit = partial(self.admit, refs, ranks)
+                admit = partial(self.admit, refs := self.gate.twins(refs), ranks)
                 is_kept = not (fn.gate if type(fn) is Captured else had_gate)
                 return self.gate.submit(
                     Prepared(kind, form | bits, payload, ranks, refs, admit, _pins, brought, None, is_kept)
@@ -334,6 +334,7 @@ class CommandQueue:
             return postponed.append(payload)
         refs, everyone = payload.handles, self.sets.everyone
         if self.gate and not from_line.get():
+            refs = payload.handles = self.gate.twins(refs)
             admit, pins = partial(self._admit_to_definition, refs), payload.on_issued
             self.gate.submit(
                 Prepared(commands.DEFINE, 0, payload, everyone, refs, admit, pins, payload.brought)

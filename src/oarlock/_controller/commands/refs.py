@@ -6,7 +6,8 @@ import contextlib
 import logging
 import marshal
 import sys
-from typing import Any, NamedTuple, NoReturn, Protocol
+from collections.abc import Callable
+from typing import Any, NamedTuple, NoReturn, Protocol, Self
 
 from oarlock._codec.values import Handle
 from oarlock._controller.commands.async_bridge import AsyncBridge
@@ -48,9 +49,16 @@ class Ref(Handle):
         "inputs",
         "involved",
         "is_unchecked_load",
+        "kept_by",
         "key",
+        "original",
         "queue",
+        "twin",
     )
+    # Only frees.py sets these: the first on a ref that has been in a line, and the others on its twin.
+    twin: Ref
+    original: Callable[[], Any]
+    kept_by: Any
     resolve = staticmethod(resolve)  # type: ignore[assignment]
 
     def __init__(self, queue: RefOwner, command: int, holders: Ranks) -> None:
@@ -73,6 +81,14 @@ class Ref(Handle):
 
     def describe(self) -> str:
         return f"the result of command {self.command}"
+
+    def make_twin(self) -> Self:
+        """It does not free the result."""
+        twin = object.__new__(type(self))
+        twin.key, twin.queue, twin.command, twin.holders = self.key, self.queue, self.command, self.holders
+        twin.inputs, twin.involved, twin.is_unchecked_load = self.inputs, self.involved, False
+        twin._given_up, twin._borrowed = None, self._borrowed
+        return twin
 
     @property
     def result_key(self) -> int:
@@ -151,6 +167,30 @@ class Ref(Handle):
     def aio(self) -> AsyncRef:
         """`get` and `gather` as coroutines, which never block the event loop."""
         return AsyncRef(self)
+
+
+class AliasedRef(Ref):
+    """The ref of a command that has had to wait. Its `command` is 0 until that is numbered."""
+
+    __slots__ = ("entry", "known_on")
+
+    def __init__(self, queue: RefOwner, entry: Any, alias: int) -> None:
+        super().__init__(queue, alias, entry.ranks)
+        self.command, self.entry = 0, entry
+        self.known_on: set[int] = set()
+        """The streams whose workers know the alias."""
+
+    def adopt(self, numbered: Ref) -> None:
+        self.inputs, self.involved, self.command = numbered.inputs, numbered.involved, numbered.command
+
+    def make_twin(self) -> Self:
+        twin = super().make_twin()
+        twin.entry, twin.known_on = self.entry, self.known_on
+        return twin
+
+    def describe(self) -> str:
+        state = "was withdrawn" if self.entry.reason else "waits"
+        return super().describe() if self.command else f"the result of a command that {state}"
 
 
 class AsyncRef:

@@ -69,8 +69,8 @@ _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.
 _REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
 INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
-Freed = int | tuple[int, int] | bytes | str
-"""A result's key, a class's uid, or the id of an abandoned transfer as text."""
+Freed = int | tuple[int, int] | list[int] | bytes | str
+"""A result's key, a class's uid, or the id of an abandoned transfer as text. A list frees only plain data."""
 Look = Callable[[], None]
 """Is called every `LOOK_S` while a command waits to be issued, and raises if there is no more point in it."""
 Post = Callable[..., int]
@@ -118,6 +118,9 @@ class Sequencer:
 
         A result that several streams used comes with their count. Each frees it, and the last one drops it.
         """
+        self.due: deque[Freed] = deque()
+        """Once the stream has a line, `place_frees` moves those here in their turn."""
+        self.place_frees: Callable[[bool], object] = bool
         self.told: set[int] = set()
         """Each `told_key` stays until it has been issued, so that no thread's command can overtake it."""
         self.splits: dict[int, bytes] = {}
@@ -144,7 +147,7 @@ class Sequencer:
         self._backlog: contextlib.ExitStack | None = None
         self._begun = self.issuers.steps.begun
         blocks = self._busy_blocks, self._changes, in_changes, inside, self._begun
-        special = self._postponed, self.told, self.splits, ticket, from_line, *blocks
+        special = self._postponed, self.due, self.told, self.splits, ticket, from_line, *blocks
         parts = self.numbering, self.numbering.post, self.issuers, self._of_thread, self._links
         constants = CALL, FREE, commands.SUBSET, NOT_ISSUING
         self.issue_call = partial(issue_call, self, special, *parts, self.freed, *constants)
@@ -184,7 +187,10 @@ class Sequencer:
             raise MustJoinLine
         if self._postponed and kind != FETCH and kind in _USERS_KINDS:
             self._exclusive.issue_postponed(self._stream)
-        if self.freed or self.told or self.splits:
+        if self.needs_line:
+            self._generation.refuse_if_forked()
+            self.place_frees(not self._generation.is_interrupted())
+        if self.freed or self.due or self.told or self.splits:
             self._free(expiry_s, None, look)
         if is_prefetch := kind == CALL and self.prefetch:
             detail, self.prefetch = detail | is_prefetch, 0
@@ -499,10 +505,10 @@ class Sequencer:
         if limit and len(splits) > _FREE_AT_ONCE:
             return
         keys: list[Freed] = []
-        receipt = SimpleNamespace(last=0, mask=None)
+        receipt, freed = SimpleNamespace(last=0, mask=None), self.due if self.needs_line else self.freed
         try:
             with contextlib.suppress(IndexError):  # Another thread took the last.
-                keys += starmap(self.freed.popleft, repeat((), min(len(self.freed), _FREE_AT_ONCE)))
+                keys += starmap(freed.popleft, repeat((), min(len(freed), _FREE_AT_ONCE)))
             for index in range(len(keys)) if self.shared else ():
                 self._share_out(keys, index)
             uses = [self._last_uses_of(keys)] if self.last_uses else []
@@ -515,7 +521,7 @@ class Sequencer:
                 self.last_uses.pop(key, None)
         except BaseException:  # Such as Ctrl-C. Streams count the frees, so each must be issued just once.
             if not receipt.last:
-                self.freed += keys
+                freed += keys
             raise
 
     def _post_split(self, key: int, *arguments: Any) -> int:
@@ -568,8 +574,9 @@ class Sequencer:
         return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone, 2)
 
     def _free_when_idle(self) -> None:
+        self.place_frees(False)
         if (
-            (self.freed or self.told or self.splits)
+            (self.freed or self.due or self.told or self.splits)
             and not self._generation.cause
             and self._lock.acquire(False)
         ):

@@ -13,11 +13,11 @@ from functools import partial
 from typing import Any
 
 from oarlock._codec.values import Serialized
-from oarlock._controller.commands.gate import AliasedRef, Prepared
+from oarlock._controller.commands.gate import Prepared
 from oarlock._controller.commands.lines import Entry
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
-from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.refs import AliasedRef, Ref
 from oarlock._controller.commands.tickets import MustJoinLine
 from oarlock._protocol.commands import AFTER, CALL, PUT, READS, identity
 

@@ -1,0 +1,84 @@
+"""With a depth, a dropped ref keeps its place among the commands that wait."""
+
+import gc
+
+import numpy as np
+import pytest
+
+import oarlock
+from oarlock._protocol import commands
+from tests.support.processes import until
+
+
+class Lease:
+    def __init__(self, leases):
+        self.leases = leases
+        leases.append(1)
+
+    def __del__(self):
+        self.leases.pop()
+
+
+def count_arrays():
+    return sum(isinstance(each, np.ndarray) for each in commands.held.copy().values())
+
+
+@pytest.fixture
+def session():
+    gc.disable()
+    try:
+        with oarlock.Session(2) as session:
+            yield session
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize("use", ["none", "argument", "fetch"])
+@pytest.mark.parametrize("made", ["before the depth", "at once", "after a wait"])
+def test_a_dropped_ref_is_finalized_between_the_commands_around_it(session, gate, made, use):
+    leases, stream = session.call(list), session.stream()
+    lease = stream.call(Lease, leases) if made == "before the depth" else None
+    (narrow := session.stream(depth=1)).send(gate.wait)
+    try:
+        lease = stream.call(Lease, leases) if made == "at once" else lease
+        stream.send(id, narrow.call(int))
+        lease = lease or stream.call(Lease, leases)
+        if use == "argument":
+            stream.send(id, lease)
+        elif use == "fetch":
+            lease.fetch()
+        before = [stream.call(len, leases) for _ in range(3)]
+        del lease
+        after = [stream.call(len, leases) for _ in range(3)]
+    finally:
+        gate.open()
+    assert [each.gather() for each in before + after] == [[1, 1]] * 3 + [[0, 0]] * 3
+
+
+def test_a_dropped_ref_outlasts_the_waiting_commands_of_a_stream_that_used_it(session, gate):
+    lease = session.call(Lease, leases := session.call(list))
+    (stream := session.stream(depth=1)).send(gate.wait)
+    stream.send(id, lease)
+    counts = [stream.call(len, leases) for _ in range(50)]
+    del lease
+    gate.open()
+    while stream.backlog().commands:
+        session.call(int).get()
+    assert {each.get() for each in counts} == {1}
+    session.sync()
+    assert session.call(len, leases).gather() == [0, 0]
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_dropped_arrays_do_not_wait_for_a_line(session, gate, is_shared):
+    stream, other = session.stream(), session.stream()
+    (narrow := session.stream(depth=1)).send(gate.wait)
+    try:
+        array = stream.call(np.ones, 4)
+        (other if is_shared else stream).call(len, array).get()
+        stream.send(id, narrow.call(int))
+        assert session.call(count_arrays).gather() == [1, 1]
+        del array
+        until(lambda: session.call(count_arrays).gather() == [0, 0])
+    finally:
+        gate.open()
