@@ -1,7 +1,10 @@
 """Files that change under a running generation."""
 
 import importlib.util
+import shutil
 import sys
+import sysconfig
+from pathlib import Path
 
 import pytest
 
@@ -85,3 +88,40 @@ def test_a_command_may_return_a_modules_spec(current):
         spec = session.call(importlib.util.find_spec, "layer").get()
     spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
     assert module.SCALE == 1
+
+
+@pytest.fixture
+def install(tmp_path, monkeypatch):
+    """Puts a package into a `site-packages`, as pip does."""
+    monkeypatch.setenv("PYTHONUSERBASE", str(tmp_path))
+    (folder := Path(sysconfig.get_path("purelib", "posix_user", {"userbase": tmp_path}))).mkdir(parents=True)
+    monkeypatch.syspath_prepend(folder)
+
+    def install(name, version, scale):
+        for old in folder.glob(f"{name}-*"):
+            shutil.rmtree(old)
+        (folder / f"{name}.py").write_text(f"SCALE = {scale}\n")
+        (records := folder / f"{name}-{version}.dist-info").mkdir()
+        (records / "RECORD").write_text(f"{name}.py,,\r\n")
+
+    return install
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_a_rank_does_not_import_a_package_that_was_installed_anew(install, version):
+    install("layer", "1.0", 1)
+    with oarlock.Session(2) as session:
+        assert session.on(0).call(scale).get() == 1
+        install("layer", version, 100)
+        with pytest.raises(oarlock.CommandError, match=r"layer has been installed anew.*restart\(\)"):
+            session.call(scale).gather()
+        with session.restart() as second:
+            assert second.call(scale).gather() == [100, 100]
+
+
+def test_ranks_may_import_a_new_package_beside_one_that_was_upgraded(install):
+    install("other", "1.0", 1)
+    with oarlock.Session(2) as session:
+        install("other", "2.0", 2)
+        install("layer", "1.0", 100)
+        assert session.call(scale).gather() == [100, 100]

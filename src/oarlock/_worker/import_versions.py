@@ -1,7 +1,7 @@
 """Keeps the ranks of a generation from importing two versions of a file that a deploy replaces.
 
-The first rank to import a file records it in the store. Python's own folders are left out, since a round
-trip for each of a library's thousands of modules would hold up every start.
+The first rank to import a file records it in the store. Python's own folders are left to upgrades.py, since a
+round trip for each of a library's thousands of modules would hold up every start.
 """
 
 from __future__ import annotations
@@ -26,7 +26,8 @@ from oarlock._os.file_changes import has_changed_since
 from oarlock._protocol.module_commands import digest_of, is_preloading
 from oarlock._store.client import Store
 from oarlock._store.protocol import UNCOUNTED
-from oarlock.errors import OarlockError
+from oarlock._worker.upgrades import Upgrades
+from oarlock.errors import OarlockError, Refused
 
 _TICK_S = 2
 """The coarsest of file systems' clocks."""
@@ -45,8 +46,9 @@ class ImportVersions:
     def __init__(self, store: Store, rank: int, host: str) -> None:
         self._host, self._imported = host, set[str]()
         self._store, self._rank, self._pid, self._began_s = store, rank, os.getpid(), time.time() - _TICK_S
-        folders = os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages()
-        self._installed = tuple(f"{each}/" for each in (*folders, Path(__file__).parents[1]))
+        folders = *site.getsitepackages(), site.getusersitepackages()
+        own = os.path.dirname(os.__file__), Path(__file__).parents[1]
+        self._installed, self._upgrades = tuple(f"{each}/" for each in (*folders, *own)), Upgrades(folders)
 
     def install(self) -> None:
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
@@ -57,7 +59,10 @@ class ImportVersions:
         """A reload has a `target`, and asks for whatever is there now. So does a second import of a file."""
         if target or os.getpid() != self._pid or sys.is_finalizing() or is_within(name, received):
             return None
-        if is_preloading() or (path and all(each.startswith(self._installed) for each in path)):
+        if is_preloading():
+            return None
+        self._refuse_if_upgraded(name, path)
+        if path and all(each.startswith(self._installed) for each in path):
             return None
         spec = PathFinder.find_spec(name, path)
         if not (spec and spec.origin and os.path.isfile(spec.origin)) or spec.origin.startswith(
@@ -67,6 +72,17 @@ class ImportVersions:
         if spec.origin not in self._imported:
             vars(spec.loader)["exec_module"] = _Hook(self._execute, spec.loader, spec.origin)
         return spec
+
+    def _refuse_if_upgraded(self, name: str, path: Sequence[str] | None) -> None:
+        """Not with `ImportError`, which libraries take to mean that an optional package is missing."""
+        top = name.partition(".")[0]
+        if top != "oarlock" and top not in sys.stdlib_module_names and (files := self._upgrades.files()):
+            spec = PathFinder.find_spec(name, path)
+            if spec and spec.origin in files:
+                raise Refused(
+                    f"{files[spec.origin]} has been installed anew during this session, and ranks may have "
+                    f"imported the earlier {name}. Call restart() to give all ranks the new one"
+                )
 
     def _execute(self, loader: Any, file: str, module: ModuleType) -> None:
         """A version counts only while some rank's import of it has not failed."""
