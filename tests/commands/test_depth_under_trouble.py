@@ -330,7 +330,22 @@ def test_long_work_lasts_through_its_own_ranks_expiries_and_holds_up_a_stage_on_
         assert received.get() == 5
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="each get joins the line anew")
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_polls_may_outlast_a_slow_command_that_holds_up_a_line(gate, is_finished):
+    with oarlock.Session(1, depth=1) as session, contextlib.ExitStack() as stack:
+        stack.callback(gate.open)
+        (finished := session.call(type(None))).get()
+        slow = session.call(gate.wait)
+        polled = finished if is_finished else slow
+        for _ in range(25):
+            ahead = session.call(int).fetch()
+            with pytest.raises(TimeoutError):
+                polled.get(timeout_s=0.001)
+            assert is_finished or ahead.cancel()
+        gate.open()
+        assert polled.get() is None
+
+
 def test_polls_that_a_line_keeps_late_are_reported(gate):
     with oarlock.Session(1, depth=1) as session, contextlib.ExitStack() as stack:
         stack.callback(gate.open)

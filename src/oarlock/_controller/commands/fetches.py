@@ -29,7 +29,7 @@ from oarlock.errors import Cause, CollectiveMismatch, CommandError
 
 ErrorHandler: TypeAlias = Callable[[CommandError], object]
 _MANY_REQUESTS = 64
-_LEAST_FETCH_S = 0.1
+LEAST_FETCH_S = 0.1
 """A `get` that follows a timeout gives its own fetch this long, or shorter polls would never get a value."""
 ANEW = (
     "each `get` fetches it anew, after all earlier commands of its stream. To poll for a large value, or on a"
@@ -177,7 +177,7 @@ class Fetches:
         if earlier:
             if not self._wait_or_withdraw(*self._behind(earlier, request), earlier[1], expiry_s):
                 return []
-            expiry_s = max(expiry_s, time.monotonic() + _LEAST_FETCH_S)
+            expiry_s = max(expiry_s, time.monotonic() + LEAST_FETCH_S)
         ask = partial(self._ask, request, sequencer, ranks, rank, look=partial(self.raise_if_failed, request))
         return _values(request) if self._wait_or_withdraw(request, ask, ranks, expiry_s) else []
 

@@ -187,8 +187,12 @@ class Line:
                 action()
                 self.chores.pop(key, None)
 
+    def is_past(self, serial: int) -> bool:
+        """It needs no lock."""
+        return not (first := self.first()) or first.serial > serial
+
     def let_go(self) -> None:
-        while self.kept and self.kept[0][0] < (first.serial if (first := self.first()) else math.inf):
+        while self.kept and self.is_past(self.kept[0][0]):
             heapq.heappop(self.kept)
 
     def remove(self, entry: Entry) -> None:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, NoReturn, Protocol, Self
 
 from oarlock._codec.values import Handle
 from oarlock._controller.commands.async_bridge import AsyncBridge
-from oarlock._controller.commands.fetches import ANEW, Fetches
+from oarlock._controller.commands.fetches import ANEW, LEAST_FETCH_S, Fetches
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Need, Request
@@ -31,6 +31,8 @@ class _GivenUp(NamedTuple):
     """How many in a row were late although their command had finished."""
     before: Need | None = None
     """A coroutine waits only for this, the last but one, so that a client that leaves delays no other."""
+    place: int = 0
+    """Its serial, if it never left its line."""
 
 
 _NONE = _GivenUp()
@@ -122,21 +124,31 @@ class Ref(Handle):
         fetches = self.queue.fetches
         if timeout_s is None:
             return fetches.get(*self._request(count), rank)
-        earlier, wasted, _ = (given_up := self._given_up or {}).get(rank, _NONE)
+        earlier, wasted, _, place = (given_up := self._given_up or {}).get(rank, _NONE)
+        if has_had_its_turn := place and self.queue.gate.line.is_past(place):
+            timeout_s = max(timeout_s, LEAST_FETCH_S)
         request, sequencer, ranks = self._request(count, earlier)
         if values := fetches.get(request, sequencer, ranks, rank, timeout_s, earlier):
             given_up.pop(rank, None)
             return values
-        if request.fetch and self._give_up(request, rank, wasted + bool(earlier)):
+        wasted += bool(has_had_its_turn or earlier)
+        is_late = request.fetch or ((has_had_its_turn or not place) and self._place_of(request))
+        if is_late and self._give_up(request, rank, wasted):
             raise RuntimeError(_LATE % self.command)  # A loop would swallow a `TimeoutError`, and never end.
         raise fetches.timeout(request, timeout_s)
+
+    def _place_of(self, request: Request) -> int:
+        """That of a fetch which only its line has kept from a finished command's value, or 0."""
+        gate, serial = self.queue.gate, 0 if request.fetch else getattr(request.in_line, "serial", 0)
+        return serial if serial and 0 < self.command <= self.holders.lowest(gate.results.done) else 0
 
     def _give_up(self, request: Request, rank: int | None, wasted: int) -> bool:
         """Returns whether it is time to tell the program."""
         ranks = self.holders if rank is None else self.queue.sequencer.sets.of([rank])
         self._given_up = given_up = self._given_up or {}
         before = given_up.get(rank, _NONE).fetch
-        given_up[rank] = _GivenUp((request.fetch, ranks), wasted % _MOST_WASTED, before)
+        fetch = (request.fetch, ranks) if request.fetch else None
+        given_up[rank] = _GivenUp(fetch, wasted % _MOST_WASTED, before, self._place_of(request))
         return wasted == _MOST_WASTED
 
     def get(self, rank: int | None = None, timeout_s: float | None = None) -> Any:
@@ -206,7 +218,7 @@ class AsyncRef:
 
     async def _fetch(self, count: int, rank: int | None) -> Any:
         ref, fetches, bridge = self._ref, self._ref.queue.fetches, self._ref.queue.bridge
-        _, wasted, earlier = (given_up := ref._given_up or {}).get(rank, _NONE)
+        _, wasted, earlier, _ = (given_up := ref._given_up or {}).get(rank, _NONE)
         issued: list[tuple[Request, Fetch]] = []
         if ref.queue.gate:  # Not behind the `aio` calls that came meanwhile.
             ref.queue.gate.raise_if_withdrawn(ref)
