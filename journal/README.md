@@ -687,7 +687,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A cancelled future was still pending for `wait`](a-cancelled-future-was-pending.md) | The state is set on the callbacks' thread, so that Ctrl-C cannot leave waiters untold. |
 | [A copied module's function forgot its attribute](a-copied-function-forgot-its-attribute.md) | [The check for state](a-copied-module-has-no-state.md) reads the code, and saw only `f.name`. |
 | [A crashed replica lost its slots](a-crashed-replica-lost-its-slots.md) | The first search left out the shared host, and let go of all held slots as it failed. |
-| [A cut during a pending drain ends the service](a-cut-during-a-pending-drain.md) | A failed search frees the held slots, and a draining host gives none out again. |
+| [A cut during a pending drain ended the service](a-cut-during-a-pending-drain.md) | A service that is down keeps its slots on draining hosts. |
 | [A cut gave a service's other slots away](a-cut-gave-away-a-services-slots.md) | A search asked for no place in line if the hosts that answered were too small. |
 | [A deadline counted the wrong waits](a-deadline-counted-the-wrong-waits.md) | The time before the line was judged by whether the call had been given to a thread. |
 | [A deploy gave ranks different versions of a module](a-deploy-gave-ranks-different-imports.md) | Only `preload` compared versions. |
@@ -695,7 +695,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A first `np.median` ended another stream's sum](a-first-median-ended-a-sum.md) | NumPy imports `numpy.ma` lazily. |
 | [A dropped value was finalized ahead of earlier commands](a-free-overtook-earlier-commands.md) | [Frees pass the backlog](frees-pass-the-backlog.md) freed any value once no queued command named it. |
 | [A handler's `print` lost its save](a-handlers-print-lost-its-save.md) | A buffered file runs handlers while it holds its lock. |
-| [No switch from a host that is silent only to the controller](a-host-silent-only-to-the-controller.md) | Only late heartbeats at the store make a session suspect. |
+| [No switch from a host that was silent only to the controller](a-host-silent-only-to-the-controller.md) | The controller's own links can make a session suspect too. |
 | [A sent module's lambda mixed two versions' constants](a-lambda-mixed-two-versions-constants.md) | A nameless function's code was compared with the worker's file, but the globals that it brought were not. |
 | [A depth's line hid a hung worker](a-line-hid-a-hung-worker.md) | The monitor heard only of withdrawals, and charged them to their own stream, where nothing was running. |
 | [A loop that begins during a change's wait](a-loop-that-begins-during-a-changes-wait.md) | The commands to wait for were listed once. |
@@ -708,7 +708,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A restored marker became another marker](a-restored-marker-became-another.md) | The fix that gave a restored value the program's own markers kept only the shortest name of each, and a variable's was shorter than the constant's. |
 | [An agent's own sharing of cores made its host look slow](a-share-of-cores-looked-like-a-slow-host.md) | Workers' waits for each other were judged against all of the host's cores, and not the share to which the agent held them. |
 | [An object that a class shares arrived as two](a-shared-object-arrived-as-two.md) | A variable got the class's own object only if that was a dict, list or set, and the call named the class. |
-| [A split between racks is not routed around](a-split-between-racks.md) | Each failed start blames one host, and nothing records which hosts did reach the store. |
+| [A split between racks was not routed around](a-split-between-racks.md) | A failed start blames every host that could not reach a store which others did. |
 | [A stage outside a step takes its partner's room](a-stage-takes-its-partners-room.md) | The depth counts each command outside a step, and a wait that is no `recv` names no rank. |
 | [A command that waited between a step's stages ended the session](a-waiting-command-between-stages.md) | The line held the `recv` behind that command, but the monitor was told to excuse only that command's ranks. |
 | [A waiting definition lost its `busy`](a-waiting-definition-lost-its-busy.md) | Only commands took their caller's `busy` to the line's thread. |
@@ -727,7 +727,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A dict of many arrays merged its dtypes](many-arrays-merged-their-dtypes.md) | Such a dict lists each dtype once, and NumPy calls those equal. |
 | [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
-| [Small sessions starve `replace` and a drain](small-sessions-starve-a-replacement.md) | While any replica serves, a search does not wait, and leaves the line after each attempt. |
+| [Small sessions starved `replace` and a drain](small-sessions-starve-a-replacement.md) | A successor keeps its place in line between attempts. |
+| [A service that could no longer fit blocked its hosts](a-service-that-could-not-fit-blocked-its-hosts.md) | It waits for a silent host's return for only 30 s. |
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) | Nothing measurable for `serve`, and more for steps, messages and many views. |

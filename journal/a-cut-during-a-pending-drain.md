@@ -1,4 +1,4 @@
-# A cut during a pending drain ends the service
+# A cut during a pending drain ended the service
 
 **Found by** an independent check of the supervisor under network faults, run by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A failed search frees the held slots, and a draining host gives none out again.
 
-**Open, and not tried.** The reservation would have to outlive both the search and the failed start that owns it.
+**Fix.** While nothing serves, such slots belong to the supervisor, and its scheduler renews them. A search only borrows them, and a start that fails hands them back. Holding them cannot deadlock, since nobody else could have them.
 
-**Test.** `test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host`, an expected failure.
+**Cost.** `drain --wait` also waits while the service is down, or is being set up elsewhere. If the draining host itself is cut off, its reservation still lapses.
+
+**Tests.** `test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host` and `test_closing_a_service_that_is_down_empties_its_draining_host`.

@@ -46,7 +46,6 @@ def test_a_request_may_pause_for_long_during_a_drain_that_needs_a_restart():
         check_serves(session)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a restart shows that set_up fails there")
 def test_a_drain_ends_no_service_for_a_host_on_which_set_up_fails():
     def set_up(session):
         session.call(lambda: 1 / ("IS_SPARE" not in os.environ)).gather()

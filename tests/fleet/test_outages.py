@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,10 +10,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
+from oarlock._controller.placement.suspects import Suspects, blame_of
+from oarlock.errors import Cause
 from tests.fleet.split_networks import comes_true, supervise
 from tests.host.test_environments import permitted, private_network
 from tests.support import sessions as rig
-from tests.support.fleet import cli, host_paused, hosts_of, until
+from tests.support.fleet import cli, host_paused, hosts_of, leased, until
 from tests.support.processes import part_of
 
 pytestmark = [pytest.mark.long, pytest.mark.usefixtures("patient_placement")]
@@ -34,14 +37,10 @@ def test_a_service_leaves_a_host_whose_firewall_hides_its_store(tmp_path):
     assert holds("leaves_a_firewalled_store", tmp_path)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="each start blames only the host that loses a race to report"
-)
 def test_a_service_finds_room_on_one_side_of_a_split(tmp_path):
     assert holds("finds_room_within_one_rack", tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the store's view makes a host suspect")
 def test_a_standby_takes_over_from_a_host_that_is_silent_only_to_the_controller(tmp_path):
     assert holds("switches_before_the_ending", tmp_path)
 
@@ -90,9 +89,6 @@ def test_a_crashed_replica_that_shares_a_host_keeps_its_slots():
                 assert not started
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a failed search frees the draining host's slots"
-)
 def test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host():
     failures = []
     with rig.fleet_of(1, 1) as hosts, supervise(2, hosts, on_failure=failures.append) as supervisor:
@@ -105,7 +101,6 @@ def test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_oth
         assert comes_true(lambda: supervisor.serving, 15)
 
 
-@pytest.mark.xfail(raises=oarlock.FleetFull, reason="a race: a successor leaves the line after each attempt")
 def test_small_sessions_do_not_starve_a_replacement():
     with (
         rig.fleet_of(3, 3) as hosts,
@@ -115,3 +110,39 @@ def test_small_sessions_do_not_starve_a_replacement():
         with rivals(hosts, 3, 2) as started:
             until(lambda: len(started) > 3, 60)
             supervisor.replace()
+
+
+def test_a_service_that_can_no_longer_fit_lets_others_have_its_idle_host(monkeypatch):
+    monkeypatch.setattr("oarlock._controller.supervision.builder._STAY_S", 0.5)
+    failures = []
+    with (
+        rig.fleet_of(1, 1) as hosts,
+        supervise(2, hosts, on_failure=failures.append, placement_timeout_s=8) as supervisor,
+    ):
+        first = supervisor.current()
+        os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
+        until(lambda: leased(hosts_of(first)[:1]) == [0], 60)
+        with oarlock.Session(1, hosts=hosts_of(first)[:1], placement_timeout_s=4):
+            assert not supervisor.serving
+
+
+def test_closing_a_service_that_is_down_empties_its_draining_host():
+    failures = []
+    with rig.fleet_of(1, 1) as hosts:
+        with supervise(2, hosts, on_failure=failures.append, placement_timeout_s=0.1) as supervisor:
+            first = supervisor.current()
+            cli("drain", drained := hosts_of(first)[0])
+            os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
+            until(lambda: any(isinstance(each, oarlock.SessionEnded) for each in failures[:-2]), 60)
+            assert leased([drained]) == [1]
+        until(lambda: leased([drained]) == [0], 4)  # It would lapse after 6.5 s.
+
+
+def test_starts_change_sides_once_the_stores_side_of_a_split_has_no_more_hosts():
+    suspects, tried = Suspects(), []
+    for _ in range(4):
+        tried.append(hosts := "".join(sorted("aXbYZ", key=lambda host: blame_of(host, suspects))[:3]))
+        joins = {host: host.islower() == hosts[0].islower() for host in hosts}
+        suspects.blame_for_start(Cause.of(oarlock.StoreLost, "cut off").error(""), hosts[0], joins)
+    assert tried == ["aXb", "abY", "abZ", "abX"]
+    assert min(blame_of(host, suspects) for host in "ab") > max(blame_of(host, suspects) for host in "XYZ")

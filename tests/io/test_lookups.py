@@ -5,9 +5,9 @@ import threading
 
 import pytest
 
-from oarlock._compat import threads
 from oarlock._io import addresses
 from oarlock.errors import ChannelError
+from tests.support.fleet import until
 from tests.support.resolver import resolve_names
 
 
@@ -30,11 +30,14 @@ def test_connecting_leaves_a_names_last_answer_for_when_dns_is_silent(monkeypatc
 
 
 def test_a_handlers_error_during_a_lookups_start_reaches_the_caller(monkeypatch):
-    def wait_and_be_interrupted(started):
-        wait(started)
+    def start_and_be_interrupted(bootstrap, *arguments, **options):
+        monkeypatch.setattr(threading, name, start)
+        start(bootstrap, *arguments, **options)
+        until(lambda: bootstrap.__self__ not in threading._limbo, 60)
         raise ZeroDivisionError
 
-    wait = threads._Started.wait
-    monkeypatch.setattr(threads._Started, "wait", wait_and_be_interrupted)
+    name = "_start_new_thread" if hasattr(threading, "_start_new_thread") else "_start_joinable_thread"
+    start = getattr(threading, name)
+    monkeypatch.setattr(threading, name, start_and_be_interrupted)
     with pytest.raises(ZeroDivisionError):
         addresses.resolve("localhost", 1, lambda: None)

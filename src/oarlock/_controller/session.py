@@ -228,7 +228,7 @@ class Session(SessionCommands):
             undo.callback(lambda: placement.release(max(health.lease.ends_at_ns / 1e9, now_s() + 2 * PING_S)))
             undo.callback(generation.disconnect)
             undo.callback(self._leave, "the controller gave up starting the session")
-            with self._doubting_lost_hosts():
+            with self._doubting_lost_hosts(generation.links.joins):
                 self._store, self.members = generation.start()
             self.generation = spec.generation
             self._start_commands(generation, settings.on_error, self._log_levels, self._places)
@@ -244,12 +244,11 @@ class Session(SessionCommands):
                 load_modules(self, self._generation, wanted, archive, self._import_timer)
 
     @contextlib.contextmanager
-    def _doubting_lost_hosts(self) -> Iterator[None]:
+    def _doubting_lost_hosts(self, joins: Callable[[], dict[str, bool]] = dict) -> Iterator[None]:
         try:
             yield
         except SessionEnded as error:
-            # With no host, the store has not heard from the controller.
-            self._placement.suspected.add(error.host or self._spec.nodes[0].host)
+            self._placement.suspected.blame_for_start(error, self._spec.nodes[0].host, joins())
             raise
         except PeerExhausted:  # The store's, since a launch names its own host.
             self._placement.suspected.add(self._spec.nodes[0].host)
@@ -474,7 +473,7 @@ class Session(SessionCommands):
         return self._was_store_taken or self._streams.fetches.borrowed() is not None
 
     def _is_suspect(self) -> bool:
-        return self._generation.health.is_suspect
+        return self._generation.health.is_suspect or self._generation.links.is_any_silent
 
     def __enter__(self) -> Self:
         return self

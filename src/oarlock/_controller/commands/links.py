@@ -28,7 +28,7 @@ from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import BATCH, FROM_RELAY, RECEIPT, REPLY_CHUNK_BYTES, TURN_BYTES, Ack
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
-from oarlock._protocol.timing import LINK_SILENCE_S
+from oarlock._protocol.timing import LINK_SILENCE_S, SUSPECT_S, RunningClock, now_s
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
 
 _BATCH_S, _CROWDED_BATCH_S = 0.001, 0.005
@@ -37,6 +37,8 @@ _LONE_RECEIPT_BYTES = 16 << 20
 """A session's only stream waits for no receipt, so one just lets the relay forget what it has sent."""
 _JOIN_BYTES, _JOIN_FRAMES = 1 << 15, 200
 """A batch of more bytes in fewer frames is written from them, since copying it would cost more."""
+_SUSPECT_S = 2 * SUSPECT_S
+"""Unlike a link to the store, one that carries values may be waiting to send a lost packet again."""
 
 
 class Owner(Protocol):
@@ -70,6 +72,8 @@ class _Host:
     def __init__(self, node: Node, channel: Channel, health: ControllerHealth) -> None:
         self.node, self.channel = node, channel
         self.open, self.is_crowded = True, False
+        self.has_joined = False
+        """A relay acknowledges nothing until it has reached the store."""
         self.posted_bytes = self.acknowledged_bytes = self.receipted_bytes = 0
         self.written_bytes: int | None = None
         """Of the batches in hand, between writing what fits and queueing the rest."""
@@ -97,6 +101,8 @@ class CommandLinks:
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
         self._batch_s = _BATCH_S
+        self._clock = RunningClock(now_s())
+        self.is_any_silent = False
         self.batching = False
         """While true, the loop flushes on a timer, and writers need not."""
 
@@ -252,7 +258,7 @@ class CommandLinks:
             if frame[0] != MESSAGE:
                 results.hear(frame)
             elif isinstance(message := unpack(frame[3], FROM_RELAY), Ack):
-                host.is_crowded = message.is_crowded
+                host.has_joined, host.is_crowded = True, message.is_crowded
                 for stream, done in message.done.items():
                     results.acknowledge(stream, host.node.first, done)
                 if message.received_bytes > host.acknowledged_bytes or message.is_receiving:
@@ -290,6 +296,16 @@ class CommandLinks:
                 host.owes_ack.stop()
             if host.acknowledged_bytes < host.posted_bytes - len(host.channel.unsent):
                 host.owes_ack_of_written.start()
+        self._clock.tick(now_s())
+        self._owner.loop.after(0, self._look_for_silence)  # Once whatever had come by then has been read.
+
+    def _look_for_silence(self) -> None:
+        heard_at = min((host.owes_bytes.since_ns / 1e9 for host in self._hosts), default=now_s())
+        self.is_any_silent = self._clock.elapsed_s(heard_at) >= _SUSPECT_S
+
+    def joins(self) -> dict[str, bool]:
+        """For each host that was launched, whether it has reached the store."""
+        return {host.node.host: host.has_joined for host in self._hosts}
 
     def _blame(self, host: _Host, problem: str) -> None:
         self._owner.fault(lost_link(host.node, problem))

@@ -117,6 +117,7 @@ class SlotSearch:
         self._began_at = self._first_turn_at = math.inf
         self._set_aside: dict[str, int] = {}
         self._line_moved_at = -math.inf
+        self._borrowed: Collection[Reservation] = ()
 
     @property
     def _is_too_small(self) -> bool:
@@ -149,6 +150,9 @@ class SlotSearch:
         """In line, after it gives up. To replace one host is only a supervisor's first try."""
         return self._place.may_stay and not self._replacing
 
+    def _own_offers(self) -> dict[str, Reservation]:
+        return {host: each for host, each in self._probe.offers.items() if each not in self._borrowed}
+
     def _listed(self, hosts: Iterable[str]) -> list[str]:
         return sorted(filter(self._hosts.__contains__, hosts), key=self._hosts.__getitem__)
 
@@ -177,14 +181,19 @@ class SlotSearch:
     def _has_room(self) -> bool:
         return sum(room for room in self._rooms().values() if room >= self._least_share) >= self._slots
 
-    def run(self, overdue: float, held: Iterable[Reservation] = ()) -> list[Reservation]:
+    def run(
+        self, overdue: float, held: Iterable[Reservation] = (), borrowed: Collection[Reservation] = ()
+    ) -> list[Reservation]:
         """Returns reservations in the host list's order. Makes at least one pass before it gives up.
 
         It may use the slots of `held`, and closes those reservations that it does not return.
+        Those in `borrowed` stay as they are, unless it returns them.
         """
         probe, self._began_at = self._probe, time.monotonic()
-        with contextlib.closing(probe):
-            for reservation in held:
+        self._borrowed = borrowed
+        with contextlib.closing(probe), contextlib.ExitStack() as stack:
+            stack.callback(lambda: setattr(probe, "offers", self._own_offers()))
+            for reservation in (*borrowed, *held):
                 probe.adopt(reservation)
             # What they last said is free may have been held by another of this session's reservations.
             ask_all((each, Take(each.slots, self._place.order)) for each in probe.offers.values())
@@ -198,6 +207,8 @@ class SlotSearch:
                 self._hints.correct()
                 raise
             self._view.last_failure = None
+            surplus = [host for host in shares if probe.offers[host].slots > shares[host]]
+            ask_all((probe.offers[host], Take(shares[host])) for host in surplus)
             for host in shares:
                 self._view.note(host, probe.offers[host].free, time.monotonic())
             self._hints.correct()
@@ -214,7 +225,7 @@ class SlotSearch:
             finally:
                 self._view.end_turn(self)
             wanted = self._wanted() if self._may_stay or time.monotonic() < overdue else {}
-            for host, offer in self._probe.offers.items():
+            for host, offer in self._own_offers().items():
                 offer.ask(Take(0, self._place.order, wanted.get(host, 0)))
             self._give_up_if_due(overdue)
             self._sleep(self._chance.uniform(0, backoff_s), overdue)
@@ -250,10 +261,8 @@ class SlotSearch:
 
     def _wanted(self) -> dict[str, int]:
         """How many slots each host is to set aside. None, unless slots that come free could be enough."""
-        may_grow = self._place.urgency is Urgency.RECOVERY and not (
-            self._replacing or self._have_all_answered
-        )
-        most = {} if self._is_too_small and not may_grow else self._capacities(self._probe.offers)
+        may_grow = self._place.urgency is Urgency.RECOVERY and self._may_stay and not self._have_all_answered
+        most = {} if self._is_too_small and not may_grow else self._capacities(self._own_offers())
         return {host: min(each, self._slots) for host, each in most.items() if each >= self._least_share}
 
     def _drop_surplus_offers(self) -> None:
@@ -366,10 +375,10 @@ class SlotSearch:
             if not (shares := self._plan(is_last, preference)):
                 break
             expected = sum(offers[host].namesakes for host in shares)
-            involved = [host for host in offers if host in shares or offers[host].slots]
+            involved = [host for host in self._own_offers() if host in shares or offers[host].slots]
             ask_all((offers[host], Take(shares.get(host, 0), self._place.order)) for host in involved)
             may_do_better = tries_left and sum(offers[host].namesakes for host in shares) > expected
-            if all(offers[host].slots == share for host, share in shares.items()) and not may_do_better:
+            if all(offers[host].slots >= share for host, share in shares.items()) and not may_do_better:
                 return shares
             self._chance.shuffle(preference)
         return {}

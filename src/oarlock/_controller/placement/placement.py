@@ -13,11 +13,12 @@ import ipaddress
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
+from oarlock._controller.placement.drained_slots import DrainedSlots
 from oarlock._controller.placement.fleet_view import own_view
 from oarlock._controller.placement.hints import Hints
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
@@ -164,6 +165,9 @@ class SupervisedHosts:
     searching_since: float = math.inf
     place: Place = field(default_factory=Place)
     """In line for slots. It passes from an attempt that finds none to the next."""
+    drained: DrainedSlots = field(default_factory=DrainedSlots)
+    barred: Collection[str] = ()
+    """Not to be used at all."""
 
 
 class FleetPlacement(Placement):
@@ -188,7 +192,15 @@ class FleetPlacement(Placement):
         if rooms := {each.connector.host: each.free for each in freed if each.free}:
             Hints(set(self.hosts), self.secret, own_view()).tell(rooms, overdue - now_s())
 
-    def reserve_room_to_move(self) -> list[Reservation]:
+    def release(self, overdue: float = math.inf) -> None:
+        try:
+            if self._supervised and self.is_draining:
+                self.stop(overdue=overdue)
+                self.reservations[:] = self._supervised.drained.keep(self.reservations)
+        finally:
+            super().release(overdue)
+
+    def reserve_room_to_move(self, barred: Collection[str]) -> list[Reservation]:
         """Holds as many more slots as a restart would give up, for `acquire` to use. Raises `Refused`."""
         hosts = self._host_list.read()
         staying = [each for each in self._held(hosts).values() if not each.draining]
@@ -196,6 +208,7 @@ class FleetPlacement(Placement):
         place = Place()
         if self._supervised:  # Or it would wait behind the attempt that has just failed.
             place.order = self._supervised.place.order
+        hosts = [host for host in hosts if host not in barred]
         search = self._search(hosts, self.secret, slots, self.suspected, beside=staying, place=place)
         room = search.run(time.monotonic()) if slots else []
         self.reservations += room
@@ -255,9 +268,12 @@ class FleetPlacement(Placement):
 
     def _fill_supervised(self, supervised: SupervisedHosts, overdue: float) -> None:
         """Tries the old layout, then any layout, and last the hosts that it should keep away from."""
-        room, held = self.reservations[len(self.nodes) :], self._held(self.hosts)
-        self._keep_only([each for each in held.values() if supervised.is_outage or not each.draining] + room)
-        others = [host for host in self.hosts if host not in supervised.avoid]
+        hosts = [host for host in self.hosts if host not in supervised.barred]
+        room, held = self.reservations[len(self.nodes) :], self._held(hosts)
+        self.reservations[:] = supervised.drained.keep(self.reservations)
+        room = [each for each in room if each in self.reservations]
+        self._keep_only([each for each in held.values() if not each.draining] + room)
+        others = [host for host in hosts if host not in supervised.avoid]
         if (
             supervised.avoid and supervised.may_share
         ):  # To share a host is better than to keep failing on one.
@@ -273,7 +289,7 @@ class FleetPlacement(Placement):
             with contextlib.suppress(Refused):
                 return self._keep_layout(trusted, held, time.monotonic())
         sharing = partial(
-            self._search, self.hosts, self.secret, self._workers, self.suspected, shared=supervised.avoid
+            self._search, hosts, self.secret, self._workers, self.suspected, shared=supervised.avoid
         )
         if supervised.may_share and any(
             each.connector.host in supervised.avoid for each in self.reservations
@@ -291,7 +307,9 @@ class FleetPlacement(Placement):
 
     def _take_any_layout(self, search: SlotSearch, overdue: float) -> None:
         held, self.reservations[:] = list(self.reservations), []
-        self.reservations[:] = search.run(overdue, held)
+        drained = self._supervised.drained if self._supervised else DrainedSlots()
+        self.reservations[:] = search.run(overdue, held, drained.kept)
+        drained.hand_over(self.reservations)
         self.nodes = lay_out(self.reservations, [each.slots for each in self.reservations])
 
     def _keep_layout(self, hosts: list[str], held: dict[Node, Reservation], overdue: float) -> None:

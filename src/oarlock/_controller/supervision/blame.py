@@ -49,7 +49,9 @@ class Blame:
 
     def start_failed(self, error: SessionEnded, hosts: Sequence[str]) -> None:
         """The session has suspected `error.host`, which may only have been unable to reach the store."""
-        if hosts and isinstance(error, HostLost | StoreLost | LinkFailed) and error.host != hosts[0]:
+        if self._suspected.saw_split:
+            self._last_store_host = ""
+        elif hosts and isinstance(error, HostLost | StoreLost | LinkFailed) and error.host != hosts[0]:
             if self._last_store_host == hosts[0]:
                 self._suspected.add(hosts[0], BLAME + 1)
             self._last_store_host = hosts[0]

@@ -15,6 +15,7 @@ from typing import Any, Generic, TypeVar
 from oarlock._controller.environment import may_import_for
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.host_trial import try_hosts
+from oarlock._controller.placement.drained_slots import DrainedSlots
 from oarlock._controller.placement.host_list import HostList
 from oarlock._controller.placement.placement import FleetPlacement, SupervisedHosts
 from oarlock._controller.placement.reservation import Reservation
@@ -26,6 +27,7 @@ from oarlock._controller.session import Session
 from oarlock._controller.supervision.blame import Blame
 from oarlock._controller.supervision.replica import Replica, Update, hosts_of
 from oarlock._controller.supervision.updater import apply
+from oarlock._controller.supervision.way_back import WayBack
 from oarlock._protocol.spec import Node
 from oarlock.errors import (
     ChannelError,
@@ -71,7 +73,7 @@ class Job:
 
 @dataclass(eq=False, kw_only=True)
 class Attempt(Job, Generic[_T]):
-    """One try at another session. The scheduler reads the last four fields once it is over."""
+    """One try at another session. The scheduler reads the last five fields once it is over."""
 
     version: int
     session: Session | None
@@ -97,6 +99,8 @@ class Attempt(Job, Generic[_T]):
     _reporting: threading.Lock = field(default_factory=threading.Lock)
     replica: Replica[_T] | None = None
     has_room_to_move: bool = False
+    goes_back: bool = False
+    """It has failed to leave a draining host, and the next attempt returns there."""
     error: BaseException | None = None
     gave_up: BaseException | None = None
     """What `on_failure` raised."""
@@ -127,7 +131,7 @@ class Builder(Generic[_T]):
         self._hosts: SupervisedHosts | None = None
         self._suspected = Suspects()
         self.blame, self.is_local = Blame(self._suspected), options.get("hosts") is None
-        self.home = LocalHome()
+        self.home, self.drained, self._way_back = LocalHome(), DrainedSlots(), WayBack()
         self.is_closed = False
         """No other `set_up` may begin."""
         self.longest_set_up_s: float | None = None
@@ -182,6 +186,11 @@ class Builder(Generic[_T]):
                 attempt.has_room_to_move = True
         except BaseException as error:
             attempt.error = error
+            if self.drained.kept and not isinstance(error, FleetFull):
+                blamed = self._suspected if isinstance(error, RETRIED) else None
+                attempt.goes_back = self._way_back.fail(
+                    getattr(error, "host", None), blamed, time.monotonic()
+                )
         if self.is_closed:
             self.leave_line()
         if isinstance(attempt.error, RETRIED) and not self.is_closed and attempt.claim_report():
@@ -194,10 +203,13 @@ class Builder(Generic[_T]):
     def _build(self, attempt: Attempt[_T]) -> Replica[_T]:
         if not self._hosts and not self.is_local:
             host_list = HostList(self._options["hosts"])
-            self._hosts = self._options["hosts"] = SupervisedHosts(host_list, suspected=self._suspected)
+            self._hosts = self._options["hosts"] = SupervisedHosts(
+                host_list, suspected=self._suspected, drained=self.drained
+            )
             self.leave_line()
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
+            hosts.barred = self._way_back.take_failed()
             self._join_line(hosts, attempt)
             hosts.may_share = not (attempt.can_wait and attempt.is_spare)
         archive = self._archive
@@ -225,6 +237,7 @@ class Builder(Generic[_T]):
             self.blame.set_up_failed(error, session.ending, used)
             raise
         self.blame.set_up_succeeded(used)
+        self._way_back.new_hosts.clear()
         self.longest_set_up_s = max(self.longest_set_up_s or 0, time.monotonic() - began)
         if attempt.version > self._archive_version:
             self._archive, self._archive_version = archive, attempt.version
@@ -276,11 +289,13 @@ class Builder(Generic[_T]):
         session = attempt.draining
         if not (session and isinstance(placement := session._placement, FleetPlacement)):
             return False
-        room = placement.reserve_room_to_move()
+        room = placement.reserve_room_to_move(self._way_back.barred(time.monotonic()))
         with contextlib.ExitStack() as undo:
             undo.callback(placement.give_back, room)
             # A host that the session is on is fit, and its preload may hold a lock or a port there.
-            self._try_out([each for each in room if each.connector.host not in hosts_of(session)], attempt)
+            new = [each for each in room if each.connector.host not in hosts_of(session)]
+            self._try_out(new, attempt)
+            self._way_back.new_hosts = {each.connector.host for each in new}
             if not self.is_closed:
                 undo.pop_all()
         return True

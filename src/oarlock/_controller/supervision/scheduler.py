@@ -123,6 +123,7 @@ class Scheduler(Generic[_T]):
                 _log.exception("the supervisor could not review its sessions")
         self._read_inbox(0)
         self.updater.close()
+        self._builder.drained.review(are_needed=False)
         self._builder.leave_line()
         self._unreported += [ending for ending, _ in self._roster.endings]
         self._unreported += filter(None, (each.session.ending for each in self._roster.standbys))
@@ -190,6 +191,7 @@ class Scheduler(Generic[_T]):
             self._builder.blame.ended(ending, hosts_of(replica.session))
             self._note_failure(ending)
         self._attend_all()
+        self._builder.drained.review(are_needed=not (roster.serving or self.is_suspended))
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
         if not (roster.serving or roster.standbys):
@@ -201,12 +203,12 @@ class Scheduler(Generic[_T]):
             self._start_job()
 
     def _mind_the_line(self) -> None:
-        """Between attempts, only a missing replica keeps its place in line for slots."""
+        """Between attempts, only a missing replica or a successor keeps its place in line for slots."""
         roster = self._roster
         self._most_serving = min(max(self._most_serving, len(roster.serving)), roster.replicas_wanted)
         if self._attempts:
             return
-        if self.is_suspended or not roster.vacancies:
+        if self.is_suspended or not (roster.vacancies or roster.needs_successor):
             self._builder.leave_line()
         elif self._builder.has_got_room():
             self._backoff.reset()
@@ -431,7 +433,11 @@ class Scheduler(Generic[_T]):
             return
         if job.session:
             roster.spent.insert(0, job.session)
-        if job.error:
+        if job.goes_back and not job.gave_up:
+            _log.error(
+                "the session failed on its new hosts, so it returns to the draining one", exc_info=job.error
+            )
+        elif job.error:
             self._fail(job, job.error)
         elif job.has_room_to_move:
             self._may_move = job.draining
