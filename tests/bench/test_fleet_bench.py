@@ -108,3 +108,10 @@ def test_status_must_reach_every_host_that_was_not_lost(at, hosts_up, passed):
     record = Record(0, 8, [Generation(["sound"], 101, 102, 130)])
     results = Results(Load(1, 100, 30, 0, 1, 8, 8), 3, 24, [8], [record], looks=[Look(at, 1, hosts_up, 1)])
     assert summarize([results], Fault(110, ["lost"]))["passed"] == passed
+
+
+@pytest.mark.parametrize("failures", [[], [Failure(115, "HostLost", "why", "lost", 1)]])
+def test_a_session_is_not_struck_by_the_loss_of_a_replacement_that_it_never_used(failures):
+    record = Record(0, 8, [Generation(["sound"], 101, 102, 130), Generation(["lost"], 105)], failures)
+    figures = summarize([Results(Load(1, 100, 30, 0, 1, 8, 8), 3, 24, [8], [record])], Fault(110, ["lost"]))
+    assert (figures["passed"], figures["sessions_on_lost_hosts"]) == (True, 0)

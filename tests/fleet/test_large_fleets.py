@@ -112,6 +112,15 @@ def test_a_controller_with_no_time_to_spare_does_not_take_the_fleet_for_full(see
     assert slots_of(fleet, placements) == [8] * 40
 
 
+@pytest.mark.parametrize("empty", [400, 150])
+def test_a_wide_search_goes_on_past_its_time_while_it_finds_room(empty, monkeypatch):
+    monkeypatch.setattr("tests.support.simulated_fleet.DIAL_S", 0.015)
+    fleet = SimulatedFleet(monkeypatch, 1)
+    fill(fleet, but=empty)
+    placements, took_s = start_together(fleet, [256], [Controller()])
+    assert slots_of(fleet, placements) == [256] and took_s > 10
+
+
 def test_a_search_that_heard_few_hosts_does_not_speak_for_others(monkeypatch):
     def start():
         with pytest.raises(oarlock.FleetFull):

@@ -4,6 +4,8 @@ tests/health/test_slow_hosts.py checks the verdicts. Here they are given.
 """
 
 import itertools
+import os
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -17,7 +19,7 @@ from oarlock._protocol.pace import Pace, Slow
 from oarlock._protocol.spec import Node
 from tests.fleet.test_update import Held, Model, await_standby, serving, traffic
 from tests.support import sessions as rig
-from tests.support.fleet import cli, hosts_of, status_of, until
+from tests.support.fleet import agent, cli, hosts_of, status_of, until
 
 pytestmark = pytest.mark.usefixtures("patient_placement")
 
@@ -161,10 +163,14 @@ def test_a_busy_machine_that_simulates_its_hosts_causes_no_set_up(slow):
     assert not replica.move
 
 
-def test_another_agent_of_a_starved_machine_is_avoided_after_one_try(slow):
-    slow["a"] = "cpu"
-    decider, replica, standby = moves.Moves(), stand_in("a", "b"), stand_in("c", "d")
-    standby.session.members[0] = Node("c", "192.0.2.1:1", 0, 1, machine=hash("a"))
-    decider.review([replica], [], False, 0)
-    decider.review([replica], [standby], True, moves.CALL_OFF_S + 1)
-    assert not replica.move and decider.hosts_to_avoid([replica], {}).keys() == {"c"}
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="a machine is known by its cores")
+def test_a_move_sets_nothing_up_on_other_agents_of_a_starved_machine(slow, tmp_path):
+    sessions, one_core = [], partial(os.sched_setaffinity, 0, [min(os.sched_getaffinity(0))])
+    with rig.fleet_of(1, 1, 1, 1) as starved, agent("--slots", "2", preexec_fn=one_core) as sound:
+        (hosts := tmp_path / "hosts").write_text("\n".join(starved))
+        with oarlock.Supervisor(sessions.append, 2, hosts=hosts) as supervisor:
+            serving(supervisor)
+            hosts.write_text("\n".join([*starved, sound.host]))
+            slow[hosts_of(sessions[0])[0]] = "cpu"
+            assert hosts_of(until(lambda: sessions[1:], 60)[0]) == [sound.host] * 2
+            until(lambda: sessions[0].ending, 60)

@@ -49,15 +49,26 @@ def _answers_from(record: Record, moment: float) -> float | None:
 
 
 def _was_hit(record: Record, fault: Fault) -> bool:
-    """Whether a generation that was live at or after the fault was on a lost host, or was starting on one."""
+    """Whether a generation that served at or after the fault was on a lost host, or failed on one."""
     ended_at = {failure.generation: failure.at for failure in record.failures}
     return any(
         ended_at.get(number, generation.left_at or fault.at) >= fault.at
+        and (generation.first_answer_at or number in ended_at)
         and set(generation.hosts) & set(fault.hosts)
         for number, generation in enumerate(record.generations)
     ) or any(
         failure.generation is None and failure.at >= fault.at and failure.host in fault.hosts
         for failure in record.failures
+    )
+
+
+def _served_through(record: Record, fault: Fault) -> bool:
+    """Whether one generation answered before the fault and after every error, so only a spare was lost."""
+    last_error_at = max((failure.at for failure in record.failures), default=fault.at)
+    return any(
+        (each.first_answer_at or fault.at) < fault.at <= last_error_at < (each.last_answer_at or 0)
+        and set(each.hosts).isdisjoint(fault.hosts)
+        for each in record.generations
     )
 
 
@@ -145,7 +156,7 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         "status_s": [round(look.took_s, 2) for look in looks],
         "status_hosts_up": [look.hosts_up for look in looks],
         "status_sessions": [look.sessions for look in looks],
-        **(_recovery(hit, fault) if fault else {}),
+        **(_recovery([each for each in hit if not _served_through(each, fault)], fault) if fault else {}),
         "unexplained_errors": unexplained,
     }
     faults = "sessions_missing", "sessions_never_serving", "wrong_answers", "of_those_not_serving_again"

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import queue
 import threading
 import time
@@ -23,7 +24,11 @@ from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, ResourceE
 class HostProbe:
     """Opens empty reservations in the background. It owns those in `offers`, and closes them at the end."""
 
-    def __init__(self, secret: bytes, timeout_s: float = ANSWER_S, name: str = "") -> None:
+    def __init__(
+        self, secret: bytes, timeout_s: float = ANSWER_S, name: str = "", starved: Collection[int] = ()
+    ) -> None:
+        """It takes no offer from the machines in `starved`."""
+        self._starved = starved
         self._secret, self._timeout_s, self._name = secret, timeout_s, name
         self._answers: queue.SimpleQueue[tuple[str, Reservation | Exception]] = queue.SimpleQueue()
         self._lock, self._closed = interruptible(threading.Lock()), False
@@ -37,10 +42,15 @@ class HostProbe:
         self.problems: dict[str, Exception] = {}
         self.met_at = 0.0
         """When a host last answered for its first time."""
+        self._ever_asked: set[str] = set()
+        self.asked_since_room = math.inf
+        """How many more hosts have been asked since one did so with free slots."""
 
     def ask(self, host: str) -> None:
         if host in self.pending or (host in self.offers and self.offers[host].open):
             return
+        self.asked_since_room += host not in self._ever_asked
+        self._ever_asked.add(host)
         self.pending.add(host)
         self._unresolved.add(host)
         self.view.dials.add((self, host))
@@ -81,6 +91,9 @@ class HostProbe:
             connector = self._look_up(host)
             answer = Reservation(connector, deadline(self._timeout_s, "its answer", self._check), self._name)
             answer.connector.pin(answer.ends[1])
+            if answer.machine in self._starved:
+                answer.close()
+                answer = ChannelError(f"{host} shares the cores of the slow host")
         except PeerExhausted as error:
             answer = ChannelError(f"{host}: {error}")
         except (OarlockError, OSError, MemoryError) as error:
@@ -111,6 +124,8 @@ class HostProbe:
         self.problems.pop(host, None)
         if host not in self.agents:
             self.met_at = time.monotonic()
+            if answer.free:
+                self.asked_since_room = 0
         self.capacities[host], self.agents[host] = answer.capacity, answer.connector.agent
         if not answer.draining:
             self.offers[host] = answer

@@ -79,7 +79,7 @@ class SlotSearch:
     Hosts in `suspected` are used only when the others will not do, and waited for only before one that is
     more to blame is used. Slots that are held on a draining host come last of all.
     `beside` are the session's other reservations, which count against a host's cap.
-    The agents in `left_out` are not used under any other name either.
+    The agents in `left_out` are not used under any other name either, nor are the machines in `starved`.
     Of hosts that are otherwise alike, those with the fewest related sessions come first: sessions of this
     `name`, or those that `shared` counts.
     """
@@ -96,12 +96,17 @@ class SlotSearch:
         name: str = "",
         shared: Mapping[str, int] | None = None,
         place: Place | None = None,
+        starved: Collection[int] = (),
     ) -> None:
         self._hosts = {host: at for at, host in enumerate(hosts)}
         self._caps: dict[str, int] = {host: host.slots for host in hosts if isinstance(host, CappedHost)}
         self._slots, self._suspected, self._replacing = slots, suspected, replacing
         self._least_share = slots if replacing else 1
-        self._probe, self._shared, self._beside = HostProbe(secret, name=name), shared or {}, list(beside)
+        self._probe, self._shared, self._beside = (
+            HostProbe(secret, name=name, starved=starved),
+            shared or {},
+            list(beside),
+        )
         self._left_out = {last_agents.get(host) for host in left_out}
         self._place, self._view, self._chance = (
             place or Place(),
@@ -144,6 +149,12 @@ class SlotSearch:
         failure, hosts = self._view.last_failure, self._hosts.keys()
         lacking = self._slots - sum(each.slots for each in self._probe.offers.values())
         return bool(failure and failure.holds_for(self._began_at, lacking, self._place.urgency, hosts))
+
+    @property
+    def _is_finding_room(self) -> bool:
+        """If so, the fleet is not full, and only the asking is slow."""
+        is_recent = self._probe.asked_since_room < _ENOUGH_SEEN
+        return is_recent and not self._replacing and len(self._asked) < len(self._hosts)
 
     @property
     def _may_stay(self) -> bool:
@@ -304,7 +315,7 @@ class SlotSearch:
             if must_go_on:
                 late_at = max(late_at, time.monotonic() + ANSWER_S)
             is_late = time.monotonic() >= late_at and (len(self._hosts) > _ENOUGH_SEEN or not batch)
-            is_last = is_late or len(asked) >= min(most, len(self._hosts))
+            is_last = (is_late and not self._is_finding_room) or len(asked) >= min(most, len(self._hosts))
             awaited = {host for host in batch if host not in self._suspected}
             patience = min(overdue if is_last else late_at, time.monotonic() + _SLOW_S)
             if not (batch or is_last):
@@ -406,7 +417,7 @@ class SlotSearch:
             overdue = max(max(overdue, self._first_turn_at) + ANSWER_S, probe.met_at) + ANSWER_S
         elif self._is_in_a_moving_line():
             overdue += 2 * ANSWER_S
-        if not hopeless and time.monotonic() < overdue:
+        if not hopeless and (time.monotonic() < overdue or self._is_finding_room):
             return
         problems = [str(error) for error in dict.fromkeys([*refusals, *probe.problems.values()])]
         problems += [probe.silence_of(host) for host in probe.pending - {*probe.problems, *probe.capacities}]

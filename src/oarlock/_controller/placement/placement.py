@@ -168,6 +168,8 @@ class SupervisedHosts:
     drained: DrainedSlots = field(default_factory=DrainedSlots)
     barred: Collection[str] = ()
     """Not to be used at all."""
+    starved: Collection[int] = ()
+    """Likewise, the machines that a replica is to leave for lack of processor time."""
 
 
 class FleetPlacement(Placement):
@@ -184,7 +186,11 @@ class FleetPlacement(Placement):
 
     @property
     def _search(self) -> partial[SlotSearch]:
-        return partial(SlotSearch, name=self._name, place=self._place)
+        return partial(SlotSearch, name=self._name, place=self._place, starved=self._starved)
+
+    @property
+    def _starved(self) -> Collection[int]:
+        return self._supervised.starved if self._supervised else ()
 
     def stop(self, *, keep_slots: bool = True, lets_exit: bool = False, overdue: float = math.inf) -> None:
         freed = [each for each in self.reservations if each.slots and not keep_slots]
@@ -271,6 +277,7 @@ class FleetPlacement(Placement):
         hosts = [host for host in self.hosts if host not in supervised.barred]
         room, held = self.reservations[len(self.nodes) :], self._held(hosts)
         self.reservations[:] = supervised.drained.keep(self.reservations)
+        held = {node: each for node, each in held.items() if each.machine not in self._starved}
         room = [each for each in room if each in self.reservations]
         self._keep_only([each for each in held.values() if not each.draining] + room)
         others = [host for host in hosts if host not in supervised.avoid]
@@ -335,7 +342,7 @@ class FleetPlacement(Placement):
     def _reclaim(self, lost: list[Node], held: dict[Node, Reservation]) -> None:
         """Asks their own hosts first. One whose reservation lapsed may still keep shards."""
         wanted = {node.host: node for node in lost if node.host not in self.suspected}
-        with contextlib.closing(HostProbe(self.secret, _RECLAIM_S, self._name)) as probe:
+        with contextlib.closing(HostProbe(self.secret, _RECLAIM_S, self._name, self._starved)) as probe:
             for host in wanted:
                 probe.ask(host)
             probe.settle(wanted, _RECLAIM_S)

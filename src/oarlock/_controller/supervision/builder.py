@@ -90,6 +90,7 @@ class Attempt(Job, Generic[_T]):
     """To find room for, should a second session not fit. An error may keep this, so it is not the replica."""
     wanted_update: Callable[[], Update | None]
     """What to run after `set_up`."""
+    starved: frozenset[int] = frozenset()
     is_catching_up: bool = False
     """It has asked that. An update that is under way waits for it, or it would be out of date at once."""
     import_limit_s: float = math.inf
@@ -147,7 +148,7 @@ class Builder(Generic[_T]):
     def note_outage(self) -> None:
         """For any thread. An attempt that began beside a serving session may be yet to place its own."""
         if hosts := self._hosts:
-            hosts.avoid, hosts.is_outage = {}, True
+            hosts.avoid, hosts.starved, hosts.is_outage = {}, (), True
 
     def has_got_room(self) -> bool:
         """For any thread. True once, when agents have set aside what the last attempt lacked."""
@@ -209,7 +210,7 @@ class Builder(Generic[_T]):
             self.leave_line()
         if hosts := self._hosts:
             hosts.avoid, hosts.is_outage = attempt.avoid, attempt.is_outage
-            hosts.barred = self._way_back.take_failed()
+            hosts.barred, hosts.starved = self._way_back.take_failed(), attempt.starved
             self._join_line(hosts, attempt)
             hosts.may_share = not (attempt.can_wait and attempt.is_spare)
         archive = self._archive

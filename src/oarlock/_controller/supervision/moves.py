@@ -25,6 +25,16 @@ CALL_OFF_S = 20.0
 _log = logging.getLogger("oarlock")
 
 
+def _starved(replica: Replica[Any], slow: tuple[Slow, ...]) -> set[int]:
+    hosts = {host for each in slow if each.kind == "cpu" for host in each.hosts}
+    return {node.machine for node in replica.nodes if node.host in hosts}
+
+
+def starved_machines(serving: Sequence[Replica[Any]]) -> set[int]:
+    """Another agent of one of these is no better than the host that is to be left."""
+    return {machine for each in serving if each.move for machine in _starved(each, each.move.slow)}
+
+
 class Moves:
     def __init__(self) -> None:
         self.avoided: dict[str, float] = {}
@@ -44,7 +54,6 @@ class Moves:
             if slow := replica.pace.slow:
                 self._last_verdict_at = now
             if move := replica.move:
-                self._avoid_other_agents(replica, move, standbys, now)
                 if Move(slow, now).hosts == move.hosts:  # The kind decides where it may go.
                     move.slow = slow
                 if slow and not has_tried:
@@ -53,16 +62,6 @@ class Moves:
                     self._call_off(replica, move, "others are no better" if slow else "it has recovered")
             elif slow and self._may_begin(replica, slow, standbys, now):
                 self._begin(replica, Move(slow, now))
-
-    def _avoid_other_agents(
-        self, replica: Replica[Any], move: Move, standbys: Sequence[Replica[Any]], now: float
-    ) -> None:
-        """Only a session on one shows that it runs on the starved machine."""
-        starved = {
-            node.machine for node in replica.nodes if node.host in move.hosts and move.slow[0].kind == "cpu"
-        }
-        for host in {node.host for each in standbys for node in each.nodes if node.machine in starved}:
-            self.avoided.setdefault(host, now + AVOID_S)
 
     def _may_begin(
         self, replica: Replica[Any], slow: tuple[Slow, ...], standbys: Sequence[Replica[Any]], now: float
@@ -106,7 +105,7 @@ class Moves:
 
     def _is_refuge(self, standby: Replica[Any], replica: Replica[Any], slow: tuple[Slow, ...]) -> bool:
         blamed = [node for node in replica.nodes if any(node.host in each.hosts for each in slow)]
-        starved = {node.machine for node in blamed if slow[0].kind == "cpu"}
+        starved = _starved(replica, slow)
         if self.avoids(standby) or any(node.host in standby.hosts for node in blamed):
             return False
         if any(node.machine in starved for node in standby.nodes):

@@ -22,6 +22,7 @@ from typing import Generic, TypeVar
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.builder import RETRIED, Attempt, Builder, Job, discard
+from oarlock._controller.supervision.moves import starved_machines
 from oarlock._controller.supervision.replica import Update, hosts_of
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
@@ -377,6 +378,7 @@ class Scheduler(Generic[_T]):
             self._builder.blame.note_slow(roster.moves.avoided)
             if attempt.is_spare and attempt.can_wait:
                 attempt.avoid = roster.moves.hosts_to_avoid(roster.serving, attempt.avoid)
+                attempt.starved = frozenset(() if roster.missing else starved_machines(roster.serving))
             self._start(attempt, partial(self._builder.attempt, attempt))
 
     def _wants_attempt(self) -> bool:
