@@ -668,8 +668,9 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A request's `sync` took an update's error](a-requests-sync-took-an-updates-error.md) | On a session that `current()` had never returned, every thread counted as the update's. |
 | [A cancelled update went on holding up steps](a-cancelled-update-held-up-steps.md) | Its thread went on asking for the exclusive block, which keeps new steps back. |
 | [An update kept a request's released value](an-update-kept-a-requests-value.md) | The update claimed whatever any thread restored meanwhile. |
-| [A waiting update hides a hung worker](an-update-hides-a-hung-worker.md) | The update waits for earlier commands, and keeps out the collective that would show the hang. |
-| [No alert when a session loses its only agent](no-alert-for-a-sessions-only-agent.md) | Only a generation's own agents count its ending. |
+| [A waiting update hid a hung worker](an-update-hides-a-hung-worker.md) | After 2 s it lets the waiting requests go first, once. |
+| [No alert when a session lost its only agent](no-alert-for-a-sessions-only-agent.md) | The controller tells the next generation's agent. |
+| [No alert for switches to new hosts](no-alert-for-switches-to-new-hosts.md) | Prometheus's `increase` does not count a series' first value. |
 | [News of a failure was overtaken](news-of-a-failure-was-overtaken.md) | Another stream's step answered from half a swap, and the relay's window was only one of four ways. |
 | [Processes went back to old certificates](processes-went-back-to-old-certificates.md) | Idle stores and workers remembered the files of their last connection. |
 | [A renewal that was dated ahead ended sessions](a-renewal-dated-ahead-ended-sessions.md) | A process now tries a new certificate before it gives up the old one. |

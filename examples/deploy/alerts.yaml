@@ -28,7 +28,16 @@ groups:
         annotations:
           summary: '{{ $labels.session | printf "%q" }} ended with {{ $labels.cause }}: see `oarlock status`.'
       - alert: OarlockKeepsSwitching
-        expr: sum by (session) (increase(oarlock_switches_total{reason=~"ended|silent|slow"}[30m])) > 5
+        # `increase` misses a switch that comes before a host's first scrape with that session.
+        expr: >-
+          sum by (session) (
+            (
+              max_over_time(oarlock_switches_total{reason=~"ended|silent|slow"}[30m])
+              unless oarlock_switches_total offset 30m
+              and on (instance) oarlock_slots offset 30m
+            )
+            or increase(oarlock_switches_total{reason=~"ended|silent|slow"}[30m])
+          ) > 5
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.session | printf "%q" }} has left over 5 faulty sessions in half an hour.'

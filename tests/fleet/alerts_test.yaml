@@ -53,6 +53,19 @@ tests:
             exp_annotations: {summary: '"a" has left over 5 faulty sessions in half an hour.'}
   - interval: 1m
     input_series:
+      - {series: 'oarlock_slots{instance="h1"}', values: 4x40}
+      - {series: 'oarlock_switches_total{instance="h1", session="a", reason="ended"}', values: _x35 3x5}
+      - {series: 'oarlock_slots{instance="h2"}', values: 4x40}
+      - {series: 'oarlock_switches_total{instance="h2", session="a", reason="ended"}', values: _x35 3x5}
+      - {series: 'oarlock_switches_total{instance="newly scraped", session="well", reason="ended"}', values: _x35 9x5}
+    alert_rule_test:
+      - alertname: OarlockKeepsSwitching
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning, session: a}
+            exp_annotations: {summary: '"a" has left over 5 faulty sessions in half an hour.'}
+  - interval: 1m
+    input_series:
       - {series: 'oarlock_backlog_oldest_seconds{session="a", stream="0"}', values: 20x5}
       - {series: 'oarlock_backlog_commands{session="a", stream="0"}', values: 400x5}
       - {series: 'oarlock_backlog_oldest_seconds{session="a", stream="1"}', values: 0+60x5}

@@ -136,7 +136,6 @@ def test_a_killed_worker_is_counted_and_a_restart_resets_nothing(service):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a generation's own agents count its end")
 def test_the_agents_show_an_ending_that_took_a_sessions_only_agent(service, tmp_path):
     with agent("--slots", "1") as lost:
         (hosts := tmp_path / "hosts").write_text(lost.host)

@@ -302,7 +302,6 @@ def test_an_update_keeps_alive_only_what_fn_restores():
     assert claims[True] is not None and claims[False] is None
 
 
-@pytest.mark.xfail(strict=True, reason="the update keeps out the collective that would show the hang")
 def test_a_waiting_update_hides_no_hung_worker(tmp_path):
     with ThreadPoolExecutor(1) as other, oarlock.Supervisor(Model, 2) as supervisor:
         serving(supervisor).session.on(1).send(wait_for, tmp_path / "go")
@@ -313,6 +312,21 @@ def test_a_waiting_update_hides_no_hung_worker(tmp_path):
                 model.session.call(oarlock.allreduce, 1).get()
         finally:
             (tmp_path / "go").touch()
+
+
+@pytest.mark.parametrize("take", [serving, oarlock.Supervisor.current])
+def test_an_update_that_gives_way_behind_a_long_command_still_succeeds(take, tmp_path):
+    with ThreadPoolExecutor(1) as other, oarlock.Supervisor(Model, 1, retire_timeout_s=0) as supervisor:
+        long = take(supervisor).session.stream().call(wait_for, tmp_path / "go")
+        updating, roster = other.submit(supervisor.update, load(1)), supervisor._roster
+        until(lambda: roster.serving[0].is_updating, 60)
+        with supervisor.use(timeout_s=20) as model:
+            until(lambda: roster.paused, 60)
+            assert model.answer() == 0
+            (tmp_path / "go").touch()
+            assert long.get() == "finished"
+        updating.result()
+        assert serving(supervisor) is model and ask(supervisor) == 1
 
 
 def test_an_update_is_shown_before_a_request_that_holds_its_session_goes_on():

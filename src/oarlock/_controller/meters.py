@@ -11,13 +11,13 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from oarlock._controller.commands.backlog import Backlog
 from oarlock._io.frames import pack
 from oarlock._metrics.totals import Past, Peaks, Totals, highest, with_peaks
 from oarlock._native import Timeline
-from oarlock._protocol.readings import Reading, Replicas, StreamReading, Switch, Withdrawal
+from oarlock._protocol.readings import Loss, Reading, Replicas, StreamReading, Switch, Withdrawal
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import now_s
 from oarlock.errors import Cause
@@ -56,7 +56,9 @@ class Meter:
 
     def read(self) -> Reading:
         streams = [self._read_stream(*each) for each in enumerate(self.sources())]
-        return Reading(self.name, self._generation, streams, self.switch, self.replicas())
+        earlier = _process.generations[1].by_name.get(self.name, (Totals(), 0))[0].ended_at
+        lost_at = {cause: earlier[cause] for cause in get_args(Loss) if cause in earlier}
+        return Reading(self.name, self._generation, streams, self.switch, self.replicas(), lost_at)
 
     def _read_stream(self, index: int, source: Source) -> StreamReading:
         backlog = source.backlog()

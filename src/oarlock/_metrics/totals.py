@@ -68,6 +68,7 @@ class Totals(NamedTuple):
             backlog={i: each.backlog for i, each in streams},
             oldest_s={i: each.oldest_s for i, each in streams},
             peaks=with_peaks({}, (each.peak for each in reading.streams), now_s),
+            ended_at={str(cause): at for cause, at in reading.lost_at.items()},
             replicas={reading.replicas.supervisor: reading.replicas} if reading.replicas else {},
         )
 

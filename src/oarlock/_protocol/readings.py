@@ -12,6 +12,7 @@ from oarlock._protocol.commands import MAX_STREAMS
 BUCKETS = len(LATENCY_BOUNDS_S) + 1
 Switch = Literal["ended", "silent", "slow", "draining", "replaced", "failed_update", "crowded"]
 Withdrawal = Literal["expired", "cancelled"]
+Loss = Literal["HostLost", "StoreLost"]
 
 
 class StreamReading(Struct, frozen=True, array_like=True):
@@ -41,3 +42,5 @@ class Reading(Struct, tag=True, frozen=True):
     switch: Switch | None = None
     """Why it took another session's place, if it did."""
     replicas: Replicas | None = None
+    lost_at: dict[Loss, float] = {}
+    """When earlier generations of this name last ended so. They may have taken all their agents with them."""

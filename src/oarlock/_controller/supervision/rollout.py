@@ -16,6 +16,8 @@ from oarlock._controller.supervision.routing import fittest
 from oarlock._controller.supervision.waiter import Overdue
 
 _T = TypeVar("_T")
+_GIVE_WAY_S = 2.0
+"""A command that takes this long may have hung, which only a request that needs its rank can show."""
 
 
 class Run:
@@ -39,6 +41,10 @@ class Run:
     def try_to(self, step: Literal["begin", "succeed"]) -> bool:
         return self._steps.setdefault(step, True)
 
+    def call_off(self) -> bool:
+        """Returns False if it has begun."""
+        return not self._steps.setdefault("begin", False)
+
     def stop(self) -> None:
         """It takes no further step."""
         for step in ("begin", "succeed"):
@@ -60,6 +66,7 @@ class Rollout(Generic[_T]):
         self._since = 0.0
         """When the paused session was paused, then when its blocks ended, and then when `fn` began."""
         self.run, self._is_timing_fn = Run(), False
+        self._gave_way_on: Replica[_T] | None = None
         roster.newest = update
         self.error: BaseException | None = None
 
@@ -73,7 +80,9 @@ class Rollout(Generic[_T]):
         in_order = *roster.standbys, *sorted(roster.serving, key=self._reasons_to_wait)
         lacking = [each for each in in_order if each.update is not self.update]
         if roster.paused not in lacking:
-            roster.paused, self._since = next(iter(lacking), None), now
+            roster.paused = next(iter(lacking), None)
+            if roster.paused is not self._gave_way_on:
+                self._since, self._gave_way_on = now, None
         paused, fit = roster.paused, [each.update for each in fittest(roster.serving)]
         updated = [each for each in roster.serving if each.update is self.update]
         # Half way, so that as many as possible serve before and after.
@@ -87,13 +96,24 @@ class Rollout(Generic[_T]):
         elif paused.is_updating:
             self._time_run(now)
         elif not paused.blocks.count():
-            paused.is_updating, self._since = True, now
+            paused.is_updating, self._since = True, self._since if paused is self._gave_way_on else now
             self.run, self._is_timing_fn = Run(), False
             return paused
+        elif paused is self._gave_way_on:  # Those blocks may be waiting for the earlier command.
+            self._time_run(now)
         elif now - self._since > self._block_limit_s:
             remedy = "end such blocks sooner, give the supervisor more retire_timeout_s, or call replace()"
             self.fail(Overdue(f"a use() block held the update up for {self._block_limit_s:g} s: {remedy}"))
         return None
+
+    def give_way(self, now: float) -> None:
+        """Requests are waiting. Once for each session, it opens that to them until the next `advance`."""
+        paused = self._roster.paused
+        if not paused or paused not in self._roster.serving or paused is self._gave_way_on:
+            return
+        if paused.is_updating and now - self._since > _GIVE_WAY_S and self.run.call_off():
+            self._gave_way_on = paused
+            self.end_run()
 
     def _reasons_to_wait(self, replica: Replica[_T]) -> tuple[bool, ...]:
         """A silent one is waited for while the rest serve. Requests that hold a lent one see it change."""

@@ -217,6 +217,8 @@ class Updater(Generic[_T]):
         waiter, rollout = self._call
         if not rollout.is_over and (replica := rollout.advance(now, may_finish=may_finish)):
             self._start(rollout, replica)
+        if any(each.is_waiting and not (each.update or each.replaces) for each in waiters):
+            rollout.give_way(now)
         if rollout.is_over:  # The next begins a turn later, so the requests that have waited go first.
             self._call, waiter.error = None, rollout.error
             waiter.settle(roster.serving[0] if rollout.error is None else None)
