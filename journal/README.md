@@ -729,6 +729,10 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [One client's leaving cancelled another's result](one-client-cancelled-anothers-result.md) | Only fetches in the line counted as wanting the result, and not those behind `aio` calls. |
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
 | [Small sessions starved `replace` and a drain](small-sessions-starve-a-replacement.md) | A successor keeps its place in line between attempts. |
+| [A search gave up while it was finding room](a-search-gave-up-while-it-found-room.md) | It goes on while any of the last 256 hosts had free slots. |
+| [What `current()` cannot tell a supervisor](requests-outside-a-block.md) | Why two pauses, an update's pool and a trial's size stay open. |
+| [Slow hosts that are not left](slow-hosts-that-are-not-left.md) | Their figures are those of healthy, unequal work. |
+| [A new session can pass a recovery](a-new-session-can-pass-a-recovery.md) | An agent orders only those who have reached it. |
 | [A service that could no longer fit blocked its hosts](a-service-that-could-not-fit-blocked-its-hosts.md) | It waits for a silent host's return for only 30 s. |
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |

@@ -6,8 +6,10 @@
 
 **Cause.** Hosts were avoided by name, while a standby was refused by its machine.
 
-**Fix.** An agent that proves to be on the starved machine is avoided too. Placement does not know machines, so each such agent still costs one unused set-up and its 20 s.
+**Fix.** The search for a successor takes no offer from the starved machine, which each agent's first answer names.
+
+**A fix that fell short.** At first an agent was avoided once a session on it had proved to be on that machine. Each still cost one unused set-up and 20 s.
 
 **Cost.** None.
 
-**Test.** `test_another_agent_of_a_starved_machine_is_avoided_after_one_try`.
+**Test.** `test_a_move_sets_nothing_up_on_other_agents_of_a_starved_machine`.

@@ -206,6 +206,27 @@ def test_a_recovery_goes_before_new_sessions_whichever_host_comes_free(seed, mon
     assert placed == [Urgency.RECOVERY]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a host knows only of those who have reached it"
+)
+def test_a_recovery_goes_first_at_a_host_where_it_is_not_in_line(monkeypatch):
+    def start(urgency, hosts):
+        placement = fleet.placement(4, urgency)
+        placement.host_list.read = lambda: hosts
+        with contextlib.suppress(oarlock.FleetFull):
+            placement.acquire()
+            placed.append(urgency)
+
+    fleet, placed = SimulatedFleet(monkeypatch, 1, hosts=2), []
+    (returning,) = fill(fleet, but=1)
+    fleet.hosts[returning].is_lost = True
+    fleet.start(Controller(), start, Urgency.RECOVERY, list(fleet.hosts))
+    fleet.start(Controller(), setattr, fleet.hosts[returning], "is_lost", False, delay_s=1)
+    fleet.start(Controller(), start, Urgency.NEW, [returning], delay_s=1.1)
+    fleet.run()
+    assert placed == [Urgency.RECOVERY]
+
+
 def test_many_recoveries_in_a_full_fleet_keep_few_connections(monkeypatch):
     def recover():
         with pytest.raises(oarlock.FleetFull):

@@ -149,6 +149,17 @@ def test_a_slow_host_alone_is_named_within_ten_seconds_and_cleared_when_it_recov
         assert not any(trace.run(8, Conditions())[3:]), case
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no past shows that light steps have slowed")
+def test_a_host_that_is_starved_from_the_start_is_named_under_light_work():
+    assert any(Trace(2, 0).run(45, Conditions(starved=[1], work=0.3)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a host with more to do")
+def test_a_host_that_slows_steps_without_waiting_for_a_core_is_named():
+    (trace := Trace(2, 0)).run(15, Conditions())
+    assert any(trace.run(45, slowed(late_readers=[1], work=0.2)))
+
+
 @pytest.mark.parametrize("name", HEALTHY)
 def test_nobody_is_named_for_overload_unequal_work_or_a_slow_fleet(name):
     for case in CASES:
