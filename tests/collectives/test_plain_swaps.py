@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from oarlock._controller.commands import failures
+from oarlock._controller.commands import failures, splits
+from oarlock._health import ledger, pair_ledger
 from tests.collectives.test_pipelines_and_swaps import pass_value, step, swap
 from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see, total
 from tests.support.processes import until
@@ -198,3 +199,52 @@ def test_an_inputs_error_that_was_got_earlier_clears_no_swap_on_another_stream()
             with pytest.raises(oarlock.CommandError):
                 swapped.gather()
             assert stream.call(total).get() == 2
+
+
+def test_word_of_an_earlier_error_that_waits_in_a_line_clears_no_later_swap(gate):
+    with quiet(2) as session:
+        stream = session.stream(depth=1)
+        for _ in range(2):
+            stream.send(gate.wait)
+        see(loaded := session.call(fail_on, [1]))
+        swapped = session.call(id, loaded)
+        session.call(int).gather()
+        gate.open()
+        for _ in range(2):
+            refused(stream.call(total))
+        see(swapped)
+        assert stream.call(total).get() == 2
+
+
+@pytest.mark.parametrize("serve", [total, pass_value])
+def test_a_streams_own_errors_push_out_no_other_streams_swap(monkeypatch, serve):
+    monkeypatch.setattr(failures, "KEPT_ERRORS", 2)
+    with quiet(2) as session:
+        session.send(lambda: [setattr(each, "KEPT_FAILURES", 4) for each in (ledger, pair_ledger)])
+        requests = InSteps(stream := session.stream())
+        swapped = session.call(fail_on, [0])
+        session.call(int).gather()
+        for _ in range(9):
+            requests.send(fail_on, [0, 1])
+        stream.call(int).gather()
+        until(lambda: len(session._generation.results.failures.unseen) == 2)
+        see_errors(stream)
+        refused(requests.call(serve))
+        see(swapped)
+        assert requests.call(serve).get(1) > 0
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_another_stream_is_refused_until_the_last_of_many_like_errors_is_got(monkeypatch, order):
+    for module in failures, splits:
+        monkeypatch.setattr(module, "KEPT_ERRORS", 2)
+    with quiet(2) as session:
+        stream, swaps = session.stream(), []
+        for _ in range(2):
+            swaps += [session.call(fail_on, [1]) for _ in range(10)]
+            session.call(int).gather()
+            until(lambda: len(session._generation.results.failures.unseen) == 2)
+        for each in swaps[::order]:
+            refused(stream.call(total))
+            see(each)
+        assert stream.call(total).get() == session.stream().call(total).get() == 2

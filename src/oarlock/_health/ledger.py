@@ -21,8 +21,6 @@ from typing import NamedTuple, TypeAlias
 
 from xxhash import xxh3_64_intdigest
 
-from oarlock._protocol.commands import split_key
-
 EVERYONE = -1
 KEPT_FAILURES = 10_000
 """An older one stays in its digest, and only `clear_up_to` can clear it."""
@@ -49,7 +47,7 @@ class Entry(NamedTuple):
     targets: int
     is_plain: bool = True
     origin: int = 0
-    """The key of another stream's command, if this one only stands for that."""
+    """The key of another stream's command, if this one stands for that. Only `clear_foreign` clears it."""
     is_step: bool = False
     """Whether it, or the command whose result it needed, sent or received here."""
 
@@ -63,9 +61,8 @@ def _digest(key: int) -> int:
 
 
 def _is_covered(entry: Entry, synced: int) -> bool:
-    """By a `sync` of its stream at that command, which raises no error that is only another stream's."""
-    is_foreign = entry.origin and entry.root and split_key(entry.root)[0] != split_key(synced)[0]
-    return entry.key <= synced and not is_foreign
+    """By a `sync` of its stream at that command."""
+    return entry.key <= synced and not entry.origin
 
 
 class Ledger:
@@ -81,8 +78,8 @@ class Ledger:
         self.digests: dict[Scope, int] = {}
         self._failures: dict[int, Entry] = {}
         """By key, oldest first."""
-        self._foreign: dict[int, int] = {}
-        """By root, the origins of other streams' unseen failures, on any rank."""
+        self.foreign: dict[int, int] = {}
+        """By origin, the commands that stand for other streams' unseen failures, on any rank."""
         self._skipped: dict[int, set[int]] = {}
         """By a failed command's key, those that failed for want of its result."""
         self._seen: dict[int, int] = {}
@@ -112,30 +109,22 @@ class Ledger:
         is_step = key == self.step or (root in self._failures and self._failures[root].is_step)
         self._failures[key] = entry = Entry(key, root, targets, is_plain, origin, is_step)
         self.latest = key
-        if root != key:
+        if root != key and not origin:
             self._skipped.setdefault(root, set()).add(key)
         self._toggle(entry)
         self.touch()
-        if len(self._failures) > KEPT_FAILURES:
-            self._last_unnamed = next(iter(self._failures))
+        if len(self._failures) > KEPT_FAILURES + len(self.foreign):
+            self._last_unnamed = next(each.key for each in self._failures.values() if not each.origin)
             if self._forget(self._last_unnamed).is_plain:
                 self._last_unnamed_plain = self._last_unnamed
 
-    def note_foreign(self, origin: int, root: int) -> None:
-        self._foreign[root] = origin
-        if len(self._foreign) > 2 * KEPT_FAILURES:
-            self._foreign = dict(list(self._foreign.items())[KEPT_FAILURES:])
-
-    def clear_foreign(self, seen: int, told_in: int) -> None:
-        """Like `clear_up_to`, for a command of another stream."""
-        for root, origin in list(self._foreign.items()):
-            if origin <= seen and split_key(origin)[0] == split_key(seen)[0]:
-                self.clear(root, told_in)
+    def clear_foreign(self, origin: int, told_in: int) -> None:
+        if key := self.foreign.pop(origin, 0):
+            self.clear(key, told_in)
 
     def clear(self, seen: int, told_in: int) -> None:
         """The program has had a command's error, and so that of the commands that needed its result."""
         self._seen[seen] = told_in
-        self._foreign.pop(seen, None)
         if len(self._seen) > 2 * KEPT_FAILURES:
             self.before_forgetting()
             self._seen = dict(list(self._seen.items())[KEPT_FAILURES:])
@@ -176,7 +165,7 @@ class Ledger:
         if (is_covered := _is_covered(entry, self._all_seen_to)) or not root:
             return is_covered
         is_common = targets == EVERYONE and key <= self._common_to
-        return is_common or key in self._seen or key <= self._seen.get(root, 0)
+        return is_common or key in self._seen or (not entry.origin and key <= self._seen.get(root, 0))
 
     def _toggle(self, entry: Entry) -> None:
         if digest := self.digests.pop(entry.scope, 0) ^ _digest(entry.key):
@@ -184,7 +173,7 @@ class Ledger:
 
     def _forget(self, key: int) -> Entry:
         root = (entry := self._failures.pop(key)).root
-        if root != key:
+        if root != key and not entry.origin:
             self._skipped[root].remove(key)
             if not self._skipped[root]:
                 del self._skipped[root]

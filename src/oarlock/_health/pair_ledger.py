@@ -119,9 +119,15 @@ class PairLedger:
         return is_recovered or self._ledger.is_cleared(entry)
 
     def _extend(self, entries: deque[Entry], more: Iterable[Entry]) -> None:
-        """Past the limit, one entry stands for the oldest that are still unseen."""
+        """Past the limit, one entry stands for the oldest of this stream's that are still unseen."""
         entries += more
+        apart = list[Entry]()
         while len(entries) > KEPT_FAILURES:
-            if not self._is_cleared(oldest := entries.popleft()):
+            if self._is_cleared(oldest := entries.popleft()):
+                continue
+            if oldest.origin or entries[0].origin:
+                apart.append(oldest)
+            else:
                 is_plain = oldest.is_plain or entries[0].is_plain
                 entries[0] = entries[0]._replace(root=0, is_step=False, is_plain=is_plain)
+        entries.extendleft(reversed(apart))

@@ -98,6 +98,8 @@ class Told(enum.IntEnum):
     SEEN = 0
     ALL_SEEN = 1
     SETTLED = 2
+    SPLIT_SEEN = 3
+    """It has had the error that a SPLIT told of."""
 
 
 def told_key(key: int, what: Told) -> int:

@@ -52,7 +52,7 @@ class Outcomes:
         health = self._health
         if what == commands.Told.SEEN:
             health.ledger.clear(key, key_of(health.stream, health.command))
-        elif what == commands.Told.ALL_SEEN and commands.split_key(key)[0] != health.stream:
+        elif what == commands.Told.SPLIT_SEEN:
             health.ledger.clear_foreign(key, key_of(health.stream, health.command))
         elif what == commands.Told.ALL_SEEN:
             health.ledger.clear_up_to(key)
@@ -61,10 +61,9 @@ class Outcomes:
 
     def hear_split(self, origin: int, root: int, targets: int, failed_ranks: int) -> None:
         """Of another stream's failure. The current command stands for it."""
-        health = self._health
-        health.ledger.note_foreign(origin, root)
-        if failed_ranks >> health.rank & 1:
-            health.ledger.add(key_of(health.stream, health.command), root, targets, origin=origin)
+        health, key = self._health, key_of(self._health.stream, self._health.command)
+        if health.ledger.foreign.setdefault(origin, key) == key and failed_ranks >> health.rank & 1:
+            health.ledger.add(key, root, targets, origin=origin)
 
     def note_targets(self, targets: frozenset[int]) -> None:
         """Of a call for only some ranks."""

@@ -61,7 +61,7 @@ class Failure:
         """The keys of commands that it failed on some ranks, and another error on others."""
         self.streams: set[int] = set()
         """Those on which it has failed a command."""
-        self.folded_into: _Fold | None = None
+        self.folded_into: Fold | None = None
 
     def error(self) -> CommandError:
         """A new one each time, since a traceback on a kept one would keep the caller's refs and arrays.
@@ -77,7 +77,7 @@ class Failure:
         return error
 
 
-class _Fold:
+class Fold:
     """Old errors that nobody has seen, of commands on the same streams."""
 
     def __init__(self, first: Failure) -> None:
@@ -94,7 +94,7 @@ class Failures:
         self.by_key: dict[int, Failure] = {}
         self.unseen: dict[int, Failure] = {}
         """By the key of the command that raised. Older ones are in `_folds`."""
-        self._folds: dict[frozenset[int], _Fold] = {}
+        self._folds: dict[frozenset[int], Fold] = {}
         self.unreported: dict[Failure, None] = {}
         self.abandoned: deque[Failure] = deque()
         """Claimed by futures that nobody will read. Appending takes no lock, so a finalizer may do it."""
@@ -141,7 +141,9 @@ class Failures:
         failure.is_claimed = True
         self.unreported.pop(failure, None)
 
-    def is_unseen(self, failure: Failure) -> bool:
+    def is_unseen(self, failure: Failure | Fold) -> bool:
+        if isinstance(failure, Fold):
+            return failure.count > 0 and failure in self._folds.values()
         return failure.folded_into in self._folds.values() or self.unseen.get(failure.raised.root) is failure
 
     def note_blamed(self, failure: Failure, now_s: float) -> bool:
@@ -167,7 +169,7 @@ class Failures:
             if self.unseen.get(old.raised.root) is old:
                 streams = frozenset(old.streams)
                 if not (fold := self._folds.get(streams)) or not fold.count:
-                    fold = self._folds[streams] = _Fold(copy.copy(old))
+                    fold = self._folds[streams] = Fold(copy.copy(old))
                 old.folded_into, fold.count = fold, fold.count + 1
                 del self.unseen[root := old.raised.root]
                 stream = split_key(root)[0]

@@ -362,7 +362,7 @@ class Fetches:
         for command, ranks in request.needs:  # Folded errors have no keys left to be cleared by.
             has_folded = self._failures.may_be_folded(ranks.first_key + 1)
             if has_folded and not request.error and not self._failures.is_anothers:
-                self._tell_workers([ranks.first_key + command], Told.ALL_SEEN)
+                self._tell(self._sequencers()[ranks.stream], [ranks.first_key + command], Told.ALL_SEEN)
         return not request.error
 
     def drain(self, sequencers: Sequence[Sequencer]) -> None:
@@ -402,7 +402,13 @@ class Fetches:
             self._tell_seen(error)
 
     def _tell_seen(self, failure: Failure) -> None:
-        self._tell_workers([failure.raised.root, *failure.shared], Told.SEEN)
+        if failure.streams:  # A fold has none. Only some workers might still know the key that it shows.
+            self._tell_workers([failure.raised.root, *failure.shared], Told.SEEN)
+        with self._results.lock:
+            (splits := self._results.splits).review_seen()
+        if seen := list(splits.seen):
+            self._tell_workers(seen, Told.SPLIT_SEEN)
+            splits.seen.difference_update(seen)
 
     def _tell_workers(self, keys: list[int], what: Told) -> None:
         """Ahead of every stream's next command, since any may have needed a failed command's result."""
@@ -478,8 +484,7 @@ class Fetches:
             first = self._failures.take_unseen(stream, is_shown)
         self._report(unreported)
         if first:
-            if first.streams:  # A fold has none. Only some workers might still know the key that it shows.
-                self._tell_seen(first)
+            self._tell_seen(first)
             raise self._failures.error_for_caller(first)
 
     def close(self) -> None:

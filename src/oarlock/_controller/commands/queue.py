@@ -124,7 +124,7 @@ class Streams:
                 self.exclusive.numberings += [queue.sequencer.numbering]
                 self.queues += [queue]
             with (results := self.generation.results).lock:
-                results.splits.add_stream(queue.index, queue.sequencer.splits, queue.sequencer.told)
+                results.splits.add_stream(queue.index, queue.sequencer.splits)
         return queue
 
     def limit_first(self, depth: int) -> None:

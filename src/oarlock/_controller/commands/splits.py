@@ -1,16 +1,35 @@
 """Failures outside any step that may have left the workers unlike, for the other streams to hear of.
 
 Workers judge their own stream's failures (_health/ledger.py). Another stream meets one at a different command
-on each rank, so only the controller can tell it from an error on all. No I/O. Hold the results' lock.
+on each rank, so only the controller can tell it from an error on all. Likewise only the controller's word
+that this very failure has been seen clears it there.
+
+Failures with the same stream, targets and failed ranks refuse the same calls. So streams are told only of the
+oldest such one that is unseen. No I/O. Hold the results' lock.
 """
 
 from __future__ import annotations
 
 import heapq
 import marshal
+from collections import deque
+from typing import NamedTuple
 
-from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures
-from oarlock._protocol.commands import Told, key_of, split_key, told_key
+from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures, Fold
+from oarlock._protocol.commands import key_of, split_key
+
+
+class _Kind(NamedTuple):
+    stream: int
+    targets: int
+    failed_ranks: int
+
+
+class _Split(NamedTuple):
+    key: int
+    root: int
+    error: Failure | Fold
+    """With a fold, it stands for all of its kind in that."""
 
 
 class Splits:
@@ -18,17 +37,19 @@ class Splits:
         self._failures, self._everyone = failures, (1 << size) - 1
         self.in_doubt: dict[tuple[int, int], list[int]] = {}
         """By stream and targets, a heap of the failed commands that some target has yet to finish."""
-        self._unseen: dict[int, tuple[Failure, bytes]] = {}
+        self._unseen: dict[_Kind, deque[_Split]] = {}
         self._untold: dict[int, dict[int, bytes]] = {}
         """By stream and then by key, the payloads of the commands that will tell it."""
-        self._told: dict[int, set[int]] = {}
-        """Each stream's `Sequencer.told`."""
+        self.seen: set[int] = set()
+        """The keys that streams were told of, and that they must now be told to clear."""
+        self._until_sweep = KEPT_ERRORS
 
-    def add_stream(self, stream: int, untold: dict[int, bytes], told: set[int]) -> None:
+    def add_stream(self, stream: int, untold: dict[int, bytes]) -> None:
         """Once that stream hears of every error that the program sees."""
-        self._forget_seen()
-        untold.update({key: payload for key, (_, payload) in self._unseen.items()})
-        self._untold[stream], self._told[stream] = untold, told
+        self.review_seen()
+        self._untold[stream] = untold
+        for kind, splits in self._unseen.items():
+            self._tell([stream], kind, splits[0])
 
     def hear(self, key: int, targets: int) -> None:
         """Hearing the same twice is harmless."""
@@ -46,20 +67,45 @@ class Splits:
                     del self.in_doubt[stream, targets]
 
     def _judge(self, key: int, targets: int) -> None:
-        failure, ranks = self._failures.by_key.get(key), self._failures.ranks.get(key)
+        failure, ranks = self._failures.by_key.get(key), self._failures.ranks.get(key, 0)
         if not failure or ranks == self._everyone or not self._failures.is_unseen(failure):
             return
-        payload = marshal.dumps((key, failure.raised.root, targets, ranks))
-        for stream, untold in self._untold.items():
-            if stream != split_key(key)[0]:
-                # Word of an earlier error with this root would go out behind this one, and clear it.
-                self._told[stream].discard(told_key(failure.raised.root, Told.SEEN))
-                untold[key] = payload
-        self._unseen[key] = failure, payload
-        if len(self._unseen) > 2 * KEPT_ERRORS:
-            self._forget_seen()
-            for each in list(self._unseen)[1:-KEPT_ERRORS]:  # The oldest stands for these.
-                del self._unseen[each]
+        kind, split = _Kind(split_key(key)[0], targets, ranks), _Split(key, failure.raised.root, failure)
+        if not (splits := self._unseen.get(kind)):
+            self._tell(list(self._untold), kind, split)
+            self._unseen[kind] = deque([split])
+        elif splits[-1].error is not failure:
+            splits.append(split)
+            self._until_sweep -= 1
+            if self._until_sweep <= 0:
+                self._sweep()
 
-    def _forget_seen(self) -> None:
-        self._unseen = {key: each for key, each in self._unseen.items() if self._failures.is_unseen(each[0])}
+    def review_seen(self) -> None:
+        """After the program has got an error. The next of a kind is told first, so there is no gap."""
+        for kind, splits in list(self._unseen.items()):
+            oldest = next((each for each in splits if self._failures.is_unseen(each.error)), None)
+            if oldest is splits[0]:
+                continue
+            if oldest:
+                self._tell(list(self._untold), kind, oldest)
+            self.seen.add(splits[0].key)
+            if not oldest:
+                del self._unseen[kind]
+            while oldest and splits[0] is not oldest:
+                splits.popleft()
+
+    def _tell(self, streams: list[int], kind: _Kind, split: _Split) -> None:
+        payload = marshal.dumps((split.key, split.root, kind.targets, kind.failed_ranks))
+        for stream in streams:
+            if stream != kind.stream:
+                self._untold[stream][split.key] = payload
+
+    def _sweep(self) -> None:
+        for kind, (told, *rest) in list(self._unseen.items()):
+            kept: dict[Failure | Fold, _Split] = {}
+            for each in rest:
+                if self._failures.is_unseen(error := each.error):
+                    error = error if isinstance(error, Fold) else error.folded_into or error
+                    kept.setdefault(error, each._replace(error=error))
+            self._unseen[kind] = deque([told, *kept.values()])
+        self._until_sweep = KEPT_ERRORS + sum(map(len, self._unseen.values()))
