@@ -160,14 +160,6 @@ def test_a_program_that_gets_a_plain_swaps_error_and_goes_on_mixes_nothing():
     assert got != 101
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="a request changes state too")
-def test_a_pipelines_bad_request_whose_client_has_left_ends_no_sum_that_spans_its_stages():
-    with quiet(2) as session:
-        (requests := InSteps(session)).send(step, session.put({"weight": 1}), 1, 1, 1)
-        session.recover()
-        assert requests.call(total).get() == 2
-
-
 @pytest.mark.parametrize("serve", [total, pass_value])
 def test_a_sync_of_a_stream_whose_errors_were_summed_up_clears_no_other_streams(monkeypatch, serve):
     monkeypatch.setattr(failures, "KEPT_ERRORS", 2)

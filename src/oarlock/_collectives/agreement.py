@@ -9,12 +9,12 @@ import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
-from oarlock._health.ledger import KEPT_FAILURES, Difference, Entry, differences
+from oarlock._health.ledger import EVERYONE, KEPT_FAILURES, Difference, Entry, differences
 from oarlock._health.mismatch import command_name, missed_change
 from oarlock._health.misses import judge
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import SLICE_S
-from oarlock._protocol.commands import Miss, key_of, split_key
+from oarlock._protocol.commands import IN_UPDATE, Miss, key_of, split_key
 from oarlock._protocol.timing import SUSPECT_S
 from oarlock.errors import CollectiveMismatch, CollectiveRefused
 
@@ -33,13 +33,17 @@ def compare(health: StreamHealth, what: str, gather: Gather) -> bool:
     miss, is_open = judge({rank: each[1] for rank, each in everyone.items()})
     if miss:
         _end(health, miss)
-    if difference := next(differences({rank: each[0] for rank, each in everyone.items()}), None):
-        _refuse(health, what, difference, gather)
-    if len(everyone) == health.size:
+    is_alike = True
+    for difference in differences({rank: each[0] for rank, each in everyone.items()}):
+        # Sessions that have served no request repeat an update, so it cannot depend on a request's state.
+        if difference.scope[1] or not health.block & IN_UPDATE:
+            _refuse(health, what, difference, gather)
+        is_alike = False
+    if is_alike and len(everyone) == health.size:
         ledger.drop_common()
         if misses.known:  # The controller's word may be behind a long queue.
             misses.settle(key_of(health.stream, max(health.command - 1, 0)))
-    return not is_open
+    return is_alike and not is_open
 
 
 def check_message(health: StreamHealth, sender: int, sent_in: int, standing: bytes) -> None:
@@ -67,7 +71,7 @@ def _refuse(health: StreamHealth, what: str, difference: Difference, gather: Gat
         if keys := roots[one].keys() ^ roots[other].keys():
             break
     else:
-        _end_for_an_old_error(health, what, one, other)
+        _refuse_for_an_old_error(health, what, one, other, scope[1])
     failed, spared = (one, other) if (key := min(keys)) in roots[one] else (other, one)
     root, origin = roots[failed][key]
     entry = Entry(key, root, *scope, origin)
@@ -80,16 +84,24 @@ def refuse_value(health: StreamHealth, sender: int, failed: int, entry: Entry) -
     """Takes the verdict of a `PairLedger`."""
     what = f"a recv from rank {sender}"
     if not entry.root:
-        _end_for_an_old_error(health, what, sender, health.rank)
+        _refuse_for_an_old_error(health, what, sender, health.rank, entry.is_plain)
     health.on_refusal(entry, failed)
     raise _refusal(what, entry, failed, health.rank if failed == sender else sender)
 
 
-def _end_for_an_old_error(health: StreamHealth, what: str, one: int, other: int) -> NoReturn:
-    health.fail(
-        f"cannot finish {what}: ranks {one} and {other} differ over a command that failed more than "
-        f"{KEPT_FAILURES} unseen errors ago. Get each command's error, by a fetch or `sync`",
-        CollectiveMismatch,
+def _refuse_for_an_old_error(
+    health: StreamHealth, what: str, one: int, other: int, is_plain: bool
+) -> NoReturn:
+    why = f"ranks {one} and {other} differ over a command that failed over {KEPT_FAILURES} unseen errors ago"
+    if is_plain:
+        health.fail(
+            f"cannot finish {what}: {why}. Get each command's error, by a fetch or `sync`", CollectiveMismatch
+        )
+    health.on_refusal(
+        Entry(no_command := key_of(health.stream, 0), no_command, EVERYONE, is_plain=False), one
+    )
+    raise CollectiveRefused(
+        f"{what} is refused, because {why}. Call `sync` until it returns, and issue it again"
     )
 
 
@@ -108,5 +120,9 @@ def _refusal(what: str, entry: Entry, failed: int, spared: int) -> CollectiveRef
     return CollectiveRefused(
         f"{what} is refused, because {name} failed on rank {failed}{why}, {unlike}, so their "
         "states may differ. Get that command's error, by a fetch or `sync`, and then issue this one again"
-        + (". If it was a request, issue each inside `with stream.step():`" if entry.is_plain else "")
+        + (
+            ". If it was a request, issue each inside `with stream.step():`"
+            if entry.is_plain
+            else ". If its client may have left, call `sync` until it returns"
+        )
     )

@@ -61,7 +61,8 @@ def lost_error(spec: Spec, rank: int, key: int, traceback: str, is_kept: bool = 
     why = "the program keeps that error unread" if is_kept else "nobody can fetch that error any more"
     text = (
         f"failed in {command_name(key)}, unlike others in a later collective or recv, and {why}. Get such an "
-        f"error before the next step, or catch it inside its command, and return it:\n{traceback}"
+        "error before the next step, or catch it inside its command, and return it. Or put each request in "
+        f"`step()`, and after `CollectiveRefused` call `sync` until it returns:\n{traceback}"
     )
     return blame(spec, CollectiveMismatch, rank, split_key(key)[1], text)
 

@@ -97,6 +97,8 @@ class StreamHealth:
         """The number of the current command's `step` block, or zero."""
         self.ledger: Ledger = Ledger(self.size, streams[0].ledger if stream else None)
         self.misses: Misses = streams[0].misses if stream else Misses(self.rank, self.touch_ledgers)
+        self.block = 0
+        """The number of the `exclusive` block or the update that the current command is part of, or 0."""
         self.on_refusal: Callable[[Entry, int], object] = lambda _entry, _rank: None
         """Gets a failure that has had a collective or a value refused, and its rank."""
         self.spans: deque[Span] | None = None

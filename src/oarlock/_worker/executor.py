@@ -305,15 +305,15 @@ class Executor:
             if not health.ledger.company <= health.targets and _is_call(detail, payload, width):
                 self._outcomes.note_own_call(health.targets)
             health.targets = None
-        elif self._outcomes.block and _is_call(detail, payload, width):
+        elif self._health.block and _is_call(detail, payload, width):
             self._outcomes.note_block_has_run()
 
     def _in_block(self, detail: int, number: int, payload: Payload) -> None:
-        self._outcomes.block, kind = commands.BLOCK_PREFIX.unpack_from(payload)
+        self._health.block, kind = commands.BLOCK_PREFIX.unpack_from(payload)
         self._handlers[kind](detail, number, payload[commands.BLOCK_PREFIX.size :])
-        if self._health.called_in == number and not self._outcomes.block & commands.IN_UPDATE:
+        if self._health.called_in == number and not self._health.block & commands.IN_UPDATE:
             self._outcomes.note_block_has_run()
-        self._outcomes.block = 0
+        self._health.block = 0
 
     def _in_step(self, detail: int, number: int, payload: Payload) -> None:
         self._health.step, kind = commands.BLOCK_PREFIX.unpack_from(payload)

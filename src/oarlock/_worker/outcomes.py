@@ -22,9 +22,7 @@ from oarlock._worker.replies import Replier
 class Outcomes:
     def __init__(self, health: StreamHealth, replier: Replier) -> None:
         self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
-        self.block = 0
-        """The number of the `exclusive` block or the update that the current command is part of, or 0."""
-        self.blamed: dict[int, tuple[int, int, bool]] = {}
+        self.blamed: dict[int, tuple[int, int, bool, bool]] = {}
         """By key, what the controller has yet to be told of each failure that caused a refusal."""
         self._failed_in = 0
         health.on_refusal = self._blame
@@ -33,18 +31,18 @@ class Outcomes:
     def note_failure(self, raised: Raised, is_load: bool, is_withdrawal: bool) -> None:
         health, self._failed_in = self._health, self._health.command
         # Like the withdrawn command, it has run on no worker. But the rest of a block has.
-        if is_withdrawal and not (self.block or health.step):
+        if is_withdrawal and not (health.block or health.step):
             return
         key, targets = key_of(health.stream, health.command), mask_of(health.targets)
         health.ledger.add(key, raised.root, targets, is_plain=not health.step)
         if not health.step:
             self._replier.tell(commands.PLAIN_FAILURE, key, marshal.dumps(targets))
-        if is_load or self.block:
+        if is_load or health.block:
             miss = self._miss(
                 health.targets or self._everyone, commands.NOT_LOADED if is_load else raised.type_name, raised
             )
-            if self.block and (health.targets or not self.block & commands.IN_UPDATE):
-                health.misses.in_block = self.block, miss, raised.traceback
+            if health.block and (health.targets or not health.block & commands.IN_UPDATE):
+                health.misses.in_block = health.block, miss, raised.traceback
                 self._end_if_block_is_partial()
 
     def hear(self, key: int, what: int) -> None:
@@ -78,13 +76,13 @@ class Outcomes:
 
     def note_block_has_run(self) -> None:
         """The current command is a block's call, which has run here or is for other ranks."""
-        self._health.misses.begun_block = self.block
+        self._health.misses.begun_block = self._health.block
         self._end_if_block_is_partial()
 
     def end_if_halfway(self, raised: Raised) -> None:
         """Nobody knows how far a function got before it raised. No peer hears first, and takes the blame."""
         health = self._health
-        if self.block and not self.block & commands.IN_UPDATE and health.called_in == health.command:
+        if health.block and not health.block & commands.IN_UPDATE and health.called_in == health.command:
             key, targets = key_of(health.stream, health.command), mask_of(health.targets)
             miss = Miss(key, targets, raised.type_name, health.rank, True)
             health.end(missed_change(health.spec, miss, raised.traceback))
@@ -104,14 +102,14 @@ class Outcomes:
 
     def _miss(self, targets: frozenset[int], state: str, raised: Raised) -> Miss:
         health, key = self._health, key_of(self._health.stream, self._health.command)
-        miss = Miss(key, mask_of(targets), state, health.rank, bool(self.block))
+        miss = Miss(key, mask_of(targets), state, health.rank, bool(health.block))
         if len(targets) > 1:
             health.misses.add(miss, raised.traceback)
             self._replier.tell(commands.MISSED, key, marshal.dumps((miss[:], raised.traceback)))
         return miss
 
     def _blame(self, entry: Entry, rank: int) -> None:
-        self.blamed[entry.origin or entry.key] = entry.root, rank, not entry.origin
+        self.blamed[entry.origin or entry.key] = entry.root, rank, not entry.origin, entry.is_plain
         if self._health.is_command_thread():  # No other may write replies.
             self.tell_blamed()
 

@@ -31,7 +31,7 @@ in a collective, the generation ends within this time, and the caller gets that 
 SHOWN_WITHIN_S = 0.1
 """After a pause it is held for longer: until the monitor has judged this much of the time after it."""
 UNSEEN_S = 5.0
-"""How long one unseen error may go on having a supervised session's collectives refused."""
+"""How long one unseen error may have collectives refused: in a supervised session, or if it is lost."""
 
 
 class Failure:
@@ -110,6 +110,8 @@ class Failures:
         self.ranks: dict[int, int] = {}
         """For each of `by_key`, a bit for each rank on which it has failed."""
         self._last_folded = [0] * MAX_STREAMS
+        self._old_blamed_at_s: dict[int, float] = {}
+        """By key, when a forgotten error first had a collective refused, since the last `sync`."""
         self._detailed: deque[Failure] = deque()
 
     def add(self, key: int, rank: int, failure: Failure) -> None:
@@ -150,6 +152,9 @@ class Failures:
         """It has had a collective refused. Returns whether that has gone on for too long."""
         failure.blamed_at_s = failure.blamed_at_s or now_s
         return now_s - failure.blamed_at_s > UNSEEN_S and self.is_unseen(failure)
+
+    def note_old_blamed(self, key: int, now_s: float) -> bool:
+        return now_s - self._old_blamed_at_s.setdefault(key, now_s) > UNSEEN_S
 
     def is_lost(self, failure: Failure) -> bool:
         """Whether it is unseen, and no ref or future could raise it."""
@@ -201,6 +206,8 @@ class Failures:
 
     def take_unseen(self, stream: int | None, is_shown: Callable[[int], bool]) -> Failure | None:
         """The first, on one stream or on any, but for those whose key `is_shown`."""
+        for key in [key for key in self._old_blamed_at_s if stream in (None, split_key(key)[0])]:
+            del self._old_blamed_at_s[key]
         is_left = self.is_anothers or (lambda _: False)
         for streams, fold in self._folds.items():
             if fold.count and (stream is None or stream in streams) and not is_left(fold.first.raised.root):

@@ -218,22 +218,25 @@ class Results:
 
         self.add(Request([(command, holders)], on_settled=check, ignores_failures=True))
 
-    def _check_blamed(self, key: int, root: int, rank: int, is_own: bool) -> None:
-        """Ends the generation if nobody can fetch that error, since its stream would be refused for ever."""
-        failures = self.failures
-        if not (failure := failures.by_key.get(key) or failures.unseen.get(root)):
-            if is_own and failures.may_be_folded(root):
-                self._fault(lost_error(self._spec, rank, key, f"It is over {KEPT_ERRORS} errors old."))
-        elif (
-            is_own
-            and failures.is_lost(failure)
-            and failure not in map(self.known_error, self.requests.values())
-        ):
-            self._fault(lost_error(self._spec, rank, key, failure.raised.traceback))
-        elif failures.note_blamed(failure, time.monotonic()):
-            self.stuck = self.stuck or lost_error(
-                self._spec, rank, key, failure.raised.traceback, is_kept=True
+    def _check_blamed(self, key: int, root: int, rank: int, is_own: bool, is_plain: bool) -> None:
+        """Ends the generation if nobody can fetch that error, since its stream could be refused for ever.
+
+        A request's client may just have left, so the program first has time to get a step's by `sync`.
+        """
+        failures, now_s = self.failures, time.monotonic()
+        if failure := failures.by_key.get(key) or failures.unseen.get(root):
+            is_lost = failures.is_lost(failure) and failure not in map(
+                self.known_error, self.requests.values()
             )
+            text, is_overdue = failure.raised.traceback, failures.note_blamed(failure, now_s)
+        elif is_lost := is_own and failures.may_be_folded(root):
+            text, is_overdue = f"It is over {KEPT_ERRORS} errors old.", failures.note_old_blamed(key, now_s)
+        else:
+            return
+        if is_own and is_lost and (is_plain or is_overdue):
+            self._fault(lost_error(self._spec, rank, key, text))
+        elif is_overdue:
+            self.stuck = self.stuck or lost_error(self._spec, rank, key, text, is_kept=True)
 
     def advance_all(self) -> None:
         for request in list(self.requests.values()):

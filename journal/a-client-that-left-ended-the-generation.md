@@ -1,0 +1,21 @@
+# A bad request whose client had left ended the generation
+
+**Found by** the project's own known issues, and a random load of pipelines and sums, all of whose sessions ended.
+
+**How it showed.** A request in `step()` failed on some ranks, and nobody read its error. The stream's next sum across those ranks ended the generation.
+So did a `recv` on another branch, or one after a request that had failed ahead of its stages. An update's collective was refused, which replaced the session.
+
+**Cause.** The refusal is right, since the request may have grown one rank's cache and not another's. The ending was meant for a stream that would be refused for ever. But `sync` can still raise a lost error, and the program was given no time to call it.
+
+**Fix.** A step's lost error ends the generation only after it has caused refusals for 5 s, however old it is. The refusal says to call `sync` until it returns, and the manual's loop does.
+An update's collectives overlook steps' failures, and clear none: sessions that have served no request repeat an update, so it cannot depend on a request's state.
+
+**Rules that were weighed on paper.** Each would let a service go on with no `sync`, and each permits on a guess.
+If `recover()` cleared steps' errors, or a refusal counted as getting its cause, another client's retry would clear the failed `send` that was to grow this client's cache, whose next step would then sum unlike caches with no error.
+Counting a failure only against workers that got part of its step would miss a change that has a step for each rank.
+
+**What stays open.** Outside a step the same failure makes the calls of a swap for each rank, so it still ends the generation at once, and fails an update.
+
+**Tests.** `tests/collectives/test_clients_that_leave.py`.
+
+**Cost.** A service that never calls `sync` is now refused for 5 s before its generation ends, where it ended at once.
