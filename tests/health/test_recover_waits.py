@@ -1,15 +1,21 @@
 """Workers wait in `recover()` as in a collective: it hides no hang, and needs no room in the store."""
 
+import asyncio
 import contextlib
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 import oarlock
 from oarlock._collectives.context import current
+from tests.collectives.test_revoked_messages import REFUSED, outcome
+from tests.collectives.test_values_of_steps import ask, receive, stages
 from tests.support import sessions as rig
+from tests.support.processes import until
+from tests.support.steps import InSteps
 
 
 def test_a_hung_rank_that_recover_waits_for_is_stuck():
@@ -56,10 +62,74 @@ def test_recover_needs_no_room_in_the_store():
         rig.works(session)
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="workers meet on each stream that failed")
+@pytest.fixture(params=["blocking", "aio"])
+def recover(request):
+    async def in_task(session):
+        await session.aio.recover()
+
+    return oarlock.Session.recover if request.param == "blocking" else lambda each: asyncio.run(in_task(each))
+
+
 def test_a_sessions_recover_spares_a_long_command_on_a_stream_without_messages():
     with oarlock.Session(2, stall_timeout_s=2, on_error=bool) as session:
         (loader := session.stream()).call(int, "x").fetch().exception()
         loading = loader.on(1).call(time.sleep, 15)
         session.recover()
         assert loading.get() is None
+
+
+@pytest.mark.parametrize("depth", [None, 1])
+def test_it_waits_for_that_stream_and_allows_its_first_messages(recover, gate, depth):
+    with oarlock.Session(2, on_error=bool) as session:
+        stream = session.stream(depth)
+        assert outcome(stream.call(int, "x")) == "ValueError"
+        for _ in range(2):
+            stream.on(1).send(gate.wait)
+        with pytest.raises(TimeoutError):
+            session.recover(0.1)
+        gate.open()
+        recover(session)
+        assert list(map(outcome, stages(stream, 7))) == [None, 7]
+
+
+def test_it_fails_that_streams_first_recv_if_that_begins_meanwhile(recover, gate):
+    with oarlock.Session(3, on_error=bool) as session, ThreadPoolExecutor(1) as other:
+        stream = session.stream()
+        assert outcome(InSteps(stream).on(2).call(int, "x")) == "ValueError"
+        with stream.step():
+            stream.on(1).send(gate.wait)
+            waiting = stream.on(1).call(receive)
+        recovering = other.submit(recover, session)
+        until(lambda: session._queue.sequencer.issuers.steps.last_recovery)
+        session.call(int).gather()
+        gate.open()
+        recovering.result(60)
+        assert (outcome(waiting), ask(stream, 7)) == (REFUSED, 7)
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_loaders_own_error_refuses_no_sessions_recover_nor_lets_it_into_a_step(has_ended):
+    with oarlock.Session(2, on_error=bool) as session, ThreadPoolExecutor(1) as loader:
+        stream = session.stream()
+        assert outcome(loader.submit(stream.on(0).call, int, "x").result()) == "ValueError"
+        if has_ended:
+            loader.shutdown()
+        session.recover()
+        with ThreadPoolExecutor(1) as other:
+            assert outcome(other.submit(stream.on(1).call, receive).result()) == REFUSED
+
+
+def test_an_expired_save_refuses_no_messages_and_no_recover(gate):
+    def save():
+        with session.deadline(0):
+            return stream.save(value).exception(60)
+
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as saver:
+        stream, value = session.stream(depth=1), session.put(1)
+        assert ask(stream, 0) == 0
+        stream.send(gate.wait)
+        assert isinstance(saver.submit(save).result(), oarlock.Expired)
+        gate.open()
+        session.sync()
+        session.recover()
+        assert ask(stream, 7) == 7

@@ -67,7 +67,7 @@ class PointToPoint:
         """The latest command that raised."""
         self.whole_step_in = 0
         """The latest command that came with `WHOLE_STEP`."""
-        self._is_forked = False
+        self._is_forked = self._is_used = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_is_forked", True))
         health.ledger.before_forgetting = self._prune_ledgers
         self._tender = Tender(health, links, self._revocation, self._tend)
@@ -253,6 +253,10 @@ class PointToPoint:
         health.check()
         if rank == health.rank:
             raise ValueError(f"rank {rank} cannot {verb} itself")
+        if not self._is_used:
+            with self._matching.lock:
+                self._is_used = True
+            health.on_message()
         if self._revocation.orphan and self.whole_step_in != health.command:
             with self._matching.lock:
                 self._revocation.resume()
@@ -382,6 +386,17 @@ class PointToPoint:
                 revocation.recover(orphan)
                 self._health.ledger.recovered_in = self._first_key + revocation.marker
                 unexpected[:] = [each for each in unexpected if each.stamp[0] > revocation.marker]
+
+    def recover_alone(self, up_to: int, orphan: int) -> None:
+        """No worker had a message up to that command. If this one has had one since, its failures stay."""
+        revocation, partners = self._revocation, self._partners
+        with self._matching.lock:
+            revocation.orphan = orphan or revocation.orphan
+            self._health.ledger.recovered_in = max(self._health.ledger.recovered_in, self._first_key + up_to)
+            if revocation.failed_in <= up_to and not (
+                self._is_used or partners.listeners or partners.senders
+            ):
+                revocation.forget_failures()
 
     def _tend(self, rank: int) -> None:
         peer, revocation = self._link(rank), self._revocation

@@ -27,3 +27,8 @@ def recover(doubts: Doubts, of_ended: Doubts) -> int:
     unsettled, orphan = map(max, zip(*share(p2p.drain(senders, [doubts, of_ended])).values(), strict=True))
     p2p.end_recovery(not unsettled, orphan)
     return int(unsettled)
+
+
+def recover_alone(up_to: int, orphan: int) -> None:
+    """Takes its place if the stream has had no message up to that command."""
+    current().p2p.recover_alone(up_to, orphan)

@@ -71,8 +71,11 @@ class Revocation:
         self._unsettle(command, has_failed=True)
 
     def recover(self, orphan: int) -> None:
-        self.orphan = orphan or self.orphan
-        self.recovered_in, self.failed_in, self.first_failed_in = self.marker, 0, 0
+        self.orphan, self.recovered_in = orphan or self.orphan, self.marker
+        self.forget_failures()
+
+    def forget_failures(self) -> None:
+        self.failed_in = self.first_failed_in = 0
         self._overrun, self._unsettled, self._forgotten = set(), {}, range(0)
 
     def resume(self) -> None:
@@ -196,10 +199,14 @@ class Revocation:
 
     def find_unsettled(self, doubts: Doubts, undelivered: Sequence[int]) -> int:
         """One of `doubts` that may have failed here or left a value here, or else zero."""
-        (up_to, listed, after), forgotten = doubts, self._forgotten
-        commands = [*self._unsettled, *undelivered, *forgotten[:1], *forgotten[-1:]]
-        commands += [each for each in listed if each in forgotten]
-        return min((each for each in commands if not up_to < each <= after or each in listed), default=0)
+        return first_doubted(doubts, self._forgotten, [*self._unsettled, *undelivered])
+
+
+def first_doubted(doubts: Doubts, span: range, others: Sequence[int] = ()) -> int:
+    """Among those commands, or else zero."""
+    up_to, listed, after = doubts
+    commands = [*others, *span[:1], *span[-1:], *(each for each in listed if each in span)]
+    return min((each for each in commands if not up_to < each <= after or each in listed), default=0)
 
 
 def after_failure(call: str, command: int, rank: int) -> str:

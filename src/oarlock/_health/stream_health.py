@@ -101,6 +101,8 @@ class StreamHealth:
         """The number of the `exclusive` block or the update that the current command is part of, or 0."""
         self.on_refusal: Callable[[Entry, int], object] = lambda _entry, _rank: None
         """Gets a failure that has had a collective or a value refused, and its rank."""
+        self.on_message: Callable[[], object] = bool
+        """Called before the first `send` or `recv`."""
         self.spans: deque[Span] | None = None
         """While a trace is being recorded: what this stream has done."""
         self._thread, self._local = 0, threading.local()

@@ -39,6 +39,8 @@ MISSED, BLAMED = 23, 24
 """With a key too: a `Miss` and its traceback, and the root of a failure that has had a collective refused."""
 PLAIN_FAILURE = 25
 """Follows the FAILURE of a call that was in no step, with its key. It carries the call's targets."""
+HAS_MESSAGES = 27
+"""This worker has begun its first `send` or `recv` on the stream whose number this has."""
 
 STAGED = 0x100
 """A bit in a command's detail: its payload only names a transfer, which has brought the real one."""

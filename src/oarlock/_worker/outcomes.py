@@ -9,6 +9,7 @@ from __future__ import annotations
 import marshal
 from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 
 from oarlock._codec.decoder import Stale
 from oarlock._health.ledger import Entry, mask_of
@@ -22,10 +23,11 @@ from oarlock._worker.replies import Replier
 class Outcomes:
     def __init__(self, health: StreamHealth, replier: Replier) -> None:
         self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
-        self.blamed: dict[int, tuple[int, int, bool, bool]] = {}
-        """By key, what the controller has yet to be told of each failure that caused a refusal."""
+        self.untold: dict[tuple[int, int], bytes] = {}
+        """The payloads of replies that other threads have left for the command's, by kind and number."""
         self._failed_in = 0
         health.on_refusal = self._blame
+        health.on_message = partial(self._tell_soon, commands.HAS_MESSAGES, health.stream, b"")
         health.misses.add_stream(health.stream, health.words)
 
     def note_failure(self, raised: Raised, is_load: bool, is_withdrawal: bool) -> None:
@@ -109,11 +111,15 @@ class Outcomes:
         return miss
 
     def _blame(self, entry: Entry, rank: int) -> None:
-        self.blamed[entry.origin or entry.key] = entry.root, rank, not entry.origin, entry.is_plain
-        if self._health.is_command_thread():  # No other may write replies.
-            self.tell_blamed()
+        blamed = entry.root, rank, not entry.origin, entry.is_plain
+        self._tell_soon(commands.BLAMED, entry.origin or entry.key, marshal.dumps(blamed))
 
-    def tell_blamed(self) -> None:
-        while self.blamed:
-            key, blamed = self.blamed.popitem()
-            self._replier.tell(commands.BLAMED, key, marshal.dumps(blamed))
+    def _tell_soon(self, kind: int, number: int, payload: bytes) -> None:
+        self.untold[kind, number] = payload
+        if self._health.is_command_thread():  # No other may write replies.
+            self.tell()
+
+    def tell(self) -> None:
+        while self.untold:
+            (kind, number), payload = self.untold.popitem()
+            self._replier.tell(kind, number, payload)

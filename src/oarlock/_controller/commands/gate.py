@@ -114,7 +114,7 @@ class _Command(Entry):
     unclaimed: Ref | None = None
     """Its result, if it was numbered before its caller had made `ref`."""
     staged: Staged | None = None
-    is_call = False
+    is_call = only_reads = False
     remainder: Callable[[], object] | None = None
     """Stores the variables that it brings, if it is withdrawn."""
 
@@ -168,7 +168,7 @@ class _Command(Entry):
         if self.staged:
             self.gate.sequencer.discard_now(self.staged.transfer)
             self.gate.pushes.note_withdrawn(self.staged.bytes_by_rank)
-        if self.unit and not self.unit.is_step:
+        if self.unit and not (self.unit.is_step or self.only_reads):
             self.gate.revoke_for(self)
         if self.unit and len(self.unit.ranks) > 1 and not self.unit.lost_input:
             self.line.withdrawn_at_s[self.unit.ranks] = time.monotonic()
@@ -310,6 +310,7 @@ class Gate:
         if not isinstance(entry, _Command):
             return self._submit(entry)
         entry.staged, entry.is_call = staged, commands.is_programs_call(kind, prepared.detail)
+        entry.only_reads = kind == commands.CALL and bool(prepared.detail & commands.READS)
         if variables:
             entry.remainder = lambda: (self.queue.issue_definitions([variables]), pins)
             entry.stores = variables.stores

@@ -11,7 +11,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from oarlock._collectives import recovery
-from oarlock._collectives.revocation import Doubts
+from oarlock._collectives.revocation import Doubts, first_doubted
 from oarlock._controller.commands.issuers import Callers, recovered_at_s
 from oarlock._controller.commands.steps import Step
 from oarlock._protocol.commands import CALL, READS
@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from oarlock._controller.commands.refs import Ref
 
 _UNRECOVERED_S = 5.0
+_POLL_S = 0.002
 
 
 class _Issued(NamedTuple):
@@ -31,16 +32,72 @@ class _Issued(NamedTuple):
     verdict: Future[int]
 
 
+class _WithoutMeeting:
+    """Recovers another stream of a session, which has had no message, so that its long commands owe nothing.
+
+    It is left as it is if a live caller may have half issued a step that failed. Its first message is then
+    refused, and the next `recover` has its workers meet.
+    """
+
+    def __init__(self, queue: CommandQueue) -> None:
+        """Call it between steps."""
+        self._queue, self._callers, self._up_to = queue, queue.sequencer.issuers.callers(), 0
+        queue.sequencer.in_turn(self._mark)
+
+    def _mark(self) -> None:
+        self._up_to = self._queue.sequencer.force_sync()
+        self._queue.streams.generation.links.flush()
+
+    def is_ready(self) -> bool:
+        (generation := self._queue.streams.generation).check()
+        has_finished = 0 < self._up_to <= self._queue.sets.everyone.lowest(generation.results.done)
+        return has_finished or _has_messages(self._queue)
+
+    def finish(self) -> bool:
+        """Once it is ready. Returns False if the workers must meet after all."""
+        if _has_messages(queue := self._queue):
+            return False
+        refusals = (results := queue.streams.generation.results).failures.refusals
+        last = min(refusals.latest_failure[queue.index], self._up_to)
+        failed = range(refusals.first_failure[queue.index], last + 1)
+        unsettled, orphan = (first_doubted(each, failed) for each in _doubts(queue, self._callers))
+        if not unsettled:
+            queue.sequencer.recover_alone(self._up_to, orphan)
+            with results.lock:
+                refusals.note_recovery(queue.index, self._up_to)
+        return True
+
+
+def _has_messages(queue: CommandQueue) -> bool:
+    return queue.index in queue.streams.generation.results.failures.refusals.with_messages
+
+
 def recover(queues: Sequence[CommandQueue], timeout_s: float | None) -> None:
-    expiry_s, issued = time.monotonic() + (math.inf if timeout_s is None else timeout_s), []
+    """The first of `queues` is the caller's own."""
+    expiry_s, issued = time.monotonic() + (math.inf if timeout_s is None else timeout_s), list[_Issued]()
     recovered_at_s.set(time.monotonic())
     with _under_way(queues):
-        for queue in queues:
+        for queue in _meetings_first(queues):
+            if issued and not _has_messages(queue):
+                with Step(queue, expiry_s):
+                    alone = _WithoutMeeting(queue)
+                while not alone.is_ready():
+                    if time.monotonic() >= expiry_s:
+                        raise TimeoutError(f"earlier commands of stream {queue.index} did not finish in time")
+                    queue.fetches.callbacks.settle_while_blocked()
+                    time.sleep(_POLL_S)
+                if alone.finish():
+                    continue
             with Step(queue, expiry_s):
                 issued.append(_issue(queue))
         for each in issued:
             each.verdict.result(None if expiry_s == math.inf else max(expiry_s - time.monotonic(), 0))
         _conclude(issued)
+
+
+def _meetings_first(queues: Sequence[CommandQueue]) -> list[CommandQueue]:
+    """The other streams' commands may be waiting for a receive that only a meeting can fail."""
+    return [queues[0], *sorted(queues[1:], key=_has_messages, reverse=True)]
 
 
 def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> Coroutine[Any, Any, None]:
@@ -52,10 +109,17 @@ def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> Coroutine[An
 async def _recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> None:
     import asyncio  # Slow to import, and already loaded wherever something is awaited.
 
-    issued = []
+    issued = list[_Issued]()
     with _under_way(queues):
-        for queue in queues:
+        for queue in _meetings_first(queues):
             queue.sequencer.issuers.note_between_steps(caller)
+            if issued and not _has_messages(queue):
+                async with Step(queue):
+                    alone = await queue.bridge.run(partial(_WithoutMeeting, queue))
+                while not alone.is_ready():
+                    await asyncio.sleep(_POLL_S)
+                if alone.finish():
+                    continue
             async with Step(queue):
                 issued.append(await queue.bridge.run(partial(_issue, queue)))
         for each in issued:

@@ -26,6 +26,10 @@ class Refusals:
         self.latest_failure, self.recovered_in = [0] * MAX_STREAMS, [0] * MAX_STREAMS
         self.times_s: list[dict[int, tuple[int, float]]] = [{} for _ in range(MAX_STREAMS)]
         """By stream, each rank's first such commands since `recover`: the rank, and when each is ripe."""
+        self.first_failure = [0] * MAX_STREAMS
+        """Of a stream that is revoked. No earlier command has failed since `recover`."""
+        self.with_messages: set[int] = set()
+        """The streams on which some worker has ever begun a `send` or a `recv`."""
 
     def note(self, key: int, failure: Failure, earlier: Failure | None) -> None:
         """`earlier` is another rank's error of that command. A refusal gives way to what caused it."""
@@ -40,6 +44,8 @@ class Refusals:
             times_s[command] = rank, failure.ripe_at_s
 
     def note_revocation(self, stream: int, command: int) -> None:
+        if not self.is_revoked(stream) or command < self.first_failure[stream]:
+            self.first_failure[stream] = command
         self.latest_failure[stream] = max(self.latest_failure[stream], command)
 
     def since_s(self, stream: int) -> float:
@@ -56,6 +62,7 @@ class Refusals:
 
     def note_recovery(self, stream: int, recovered_in: int) -> None:
         self.recovered_in[stream] = max(self.recovered_in[stream], recovered_in)
+        self.first_failure[stream] = max(self.first_failure[stream], recovered_in + 1)
         self.times_s[stream] = {each: at for each, at in self.times_s[stream].items() if each > recovered_in}
 
 

@@ -304,6 +304,8 @@ class Results:
             return self.changes.hear(Miss(*miss), traceback)
         if kind == commands.PLAIN_FAILURE:
             return self.splits.hear(number, marshal.loads(payload))
+        if kind == commands.HAS_MESSAGES:
+            return self.failures.refusals.with_messages.add(number)
         if kind == commands.BLAMED:
             return self._check_blamed(number, *marshal.loads(payload))
         if kind == commands.RELEASED:

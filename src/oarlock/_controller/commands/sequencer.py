@@ -67,6 +67,7 @@ _FREE_AT_ONCE = 10_000
 _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.CONFIGURE})
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
+_RECOVER_ALONE = head_of("oarlock._collectives.recovery:recover_alone")
 INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
 Freed = int | tuple[int, int] | list[int] | bytes | str
@@ -315,6 +316,9 @@ class Sequencer:
         if self.revoked_in < max(1, *self.sets.latest()):
             self.revoked_in = self._force(SEND, POSITIONAL, _REVOKE, self.everyone if is_users else None)
         return self.revoked_in
+
+    def recover_alone(self, up_to: int, orphan: int) -> None:
+        self._force(SEND, POSITIONAL, _RECOVER_ALONE + marshal.dumps((up_to, orphan)), self.everyone)
 
     def _force(self, kind: int, detail: int, payload: bytes, noted: Ranks | None) -> int:
         number = self.numbering.post(self.write, kind, detail, payload, noted, _UNLIMITED)
