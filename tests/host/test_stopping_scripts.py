@@ -60,14 +60,17 @@ def test_a_stopping_agent_waits_for_its_scripts_to_save(tmp_path):
         assert saved == ["saved0", "saved1"] and host.wait(30) == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the relay signals scripts, and times them"
-)
-def test_scripts_have_time_to_save_after_the_loss_of_their_relay(tmp_path):
-    def kill_relay(command):
-        os.kill(named(command.pid, "oarlock-relay"), signal.SIGKILL)
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_scripts_have_time_to_save_after_the_loss_of_their_relay(tmp_path, fault):
+    def strike_relay(command):
+        os.kill(named(command.pid, "oarlock-relay"), fault)
 
-    assert saves(tmp_path, AWAIT_STOP + SAVE_SLOWLY, kill_relay) == ["saved0", "saved1"]
+    source = f"""{AWAIT_STOP}
+        print("more than a pipe holds" * 100_000)
+        assert os.system("echo saving") == 0{SAVE_SLOWLY}
+        len(stop) > 1 and note("saved twice")
+    """
+    assert saves(tmp_path, source, strike_relay) == ["saved0", "saved1"]
 
 
 @pytest.mark.parametrize("leave", ["sys.exit", "os._exit"])
@@ -99,10 +102,53 @@ def test_a_stop_spares_a_program_that_the_save_goes_through(tmp_path):
     assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
 
 
+def with_trainer(first):
+    return (
+        f"""
+        import subprocess
+        if "trainer" not in sys.argv:
+            {first}
+            sys.exit(subprocess.call(f"{{sys.executable}} s.py trainer; exit", shell=True))
+    """
+        + AWAIT_STOP
+        + SAVE_SLOWLY
+    )
+
+
+OUTLIVE_SIGNAL = "signal.signal(signal.SIGTERM, lambda *_: None)"
+
+
+@pytest.mark.parametrize(
+    "first", ["pass", pytest.param(OUTLIVE_SIGNAL, marks=pytest.mark.long)], ids=["rank dies", "rank waits"]
+)
+def test_a_trainer_that_a_script_has_started_gets_its_signal(tmp_path, first):
+    assert saves(tmp_path, with_trainer(first), lambda command: command.terminate()) == ["saved0", "saved1"]
+
+
+def test_trainers_save_after_a_rank_is_killed(tmp_path):
+    def kill_rank(command):
+        os.kill(named(command.pid, "oarlock-rank1"), signal.SIGKILL)
+
+    assert saves(tmp_path, with_trainer("pass"), kill_rank) == ["saved0", "saved1"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trainer cannot be told from a compressor")
-def test_a_trainer_that_a_script_has_started_gets_its_signal(tmp_path):
+def test_a_trainer_gets_its_signal_as_soon_as_its_rank_does(tmp_path):
     source = WITH_CHILD + "        was_spared or note('saved')"
     assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
+
+
+def test_a_fork_does_not_run_its_parents_handler_after_the_parents_save(tmp_path):
+    source = """
+        state = "old"
+        signal.signal(signal.SIGTERM, lambda *_: (note(f"saved {state} "), sys.exit(143)))
+        if os.fork():
+            state = "new"
+            note("ready")
+        while True:
+            time.sleep(0.01)
+    """
+    assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved new 0", "saved new 1"]
 
 
 def test_a_script_may_wrap_its_output_anew(tmp_path):

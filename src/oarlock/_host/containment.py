@@ -15,9 +15,12 @@ import resource
 import secrets
 import signal
 import zlib
+from collections.abc import Callable
 
+from oarlock._io.loop import Loop
 from oarlock._os.marks import RLIMIT_LOCKS, all_pids, limit_of
 from oarlock._os.reserves import spare_descriptors
+from oarlock._protocol.timing import DEAD_RELAY_S, PING_S, SCRIPT_EXIT_S, now_s
 
 
 def new_mark(generation: str) -> int:
@@ -39,6 +42,19 @@ def take_mark(mark: int) -> None:
 
 def has_mark(pid: int, mark: int) -> bool:
     return limit_of(pid) == mark
+
+
+def after_orphans(loop: Loop, mark: int, script_pids: list[int], action: Callable[[], object]) -> None:
+    """Calls it once the workers of a relay that has just gone have had their time to exit."""
+    due_s = now_s() + SCRIPT_EXIT_S
+
+    def look() -> None:
+        if now_s() < due_s and any(has_mark(pid, mark) for pid in script_pids):
+            loop.after(PING_S, look)
+        else:
+            action()
+
+    loop.after(DEAD_RELAY_S, look)
 
 
 def signal_group(group: int, number: int) -> bool:

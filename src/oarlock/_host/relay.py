@@ -200,5 +200,5 @@ class Relay:
     def _beat_for_agent(self) -> None:
         with contextlib.suppress(ChannelError):
             self._agent.try_send(Hello("alive", body=self._spec.store.encode()))
-            if self._pool.runs_scripts:
-                self._agent.try_send(Hello("scripts"))
+            if pids := self._pool.script_pids:
+                self._start.report_scripts(pids)

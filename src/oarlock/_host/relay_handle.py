@@ -55,7 +55,8 @@ class RelayHandle:
         self._ending: Cause | None = None
         self._stop_cause: Cause | None = None
         self._ended_at: float | None = None
-        self._has_hung_up = self._gave_longer = self._has_scripts = False
+        self._has_hung_up = self._gave_longer = False
+        self._script_pids: list[int] = []
         self.closing_since: float | None = None
         """When the controller gave the workers a time of its own choosing in which to exit."""
         loop.on_readable(socket.fd, self._hear)
@@ -72,7 +73,7 @@ class RelayHandle:
     @property
     def runs_scripts(self) -> bool:
         """Those of `oarlock run`. The relay limits the time that they take to exit."""
-        return self._has_scripts and self._has_workers and not self.is_going
+        return bool(self._script_pids) and self._has_workers and not self.is_going
 
     def _lost(self, text: str) -> Cause:
         return of_host(self.node, HostLost, text)
@@ -88,7 +89,10 @@ class RelayHandle:
             # The store may still have to tell the other hosts.
             self._has_hung_up = True
             self._loop.on_readable(self._socket.fd, None)
-            self._loop.after(DEAD_RELAY_S if self._has_workers else _LAST_WORDS_S, self.kill)
+            if self._has_workers:
+                containment.after_orphans(self._loop, self.mark, self._script_pids, self.kill)
+            else:
+                self._loop.after(_LAST_WORDS_S, self.kill)
         if self._stop_cause and not self._has_workers:
             self.kill()
 
@@ -104,7 +108,7 @@ class RelayHandle:
                         body, type=tuple[list[RankTimes], list[LinkStatus]]
                     )
                 elif word == "scripts":
-                    self._has_scripts = True
+                    self._script_pids = list(map(int, body.split()))
                 elif word == "printed":
                     self.printed_bytes = int(body)
                 elif word == "started":
@@ -125,9 +129,12 @@ class RelayHandle:
 
     def tick(self) -> None:
         """Due every `PING_S`, after reading. By `ORPHAN_S` a silent relay's workers have had their error."""
-        if now_s() - self._heard_at > ORPHAN_S:
+        if now_s() - self._heard_at > ORPHAN_S and not self._has_hung_up:
             self.explain(self._lost("lost its relay, which is frozen"))
-            self.kill()
+            if not self._script_pids:
+                self.kill()
+            elif not (self._is_reaped or self.killed):
+                os.kill(self.pid, signal.SIGKILL)  # Its scripts see that, and have their time to save.
         with contextlib.suppress(ChannelError):
             # Unasked and dated, so that a relay's own pause neither adds to this agent's nor hides it.
             self._socket.try_send(Hello("alive", body=str(now_s()).encode()))
@@ -159,7 +166,7 @@ class RelayHandle:
         if not self._has_workers or (since and now_s() > since + KILL_AFTER_S + PING_S):
             return self.kill()
         if self.killed or self._has_hung_up or self._is_reaped:
-            return
+            return self._loop.after(DEAD_RELAY_S, self.kill)  # Scripts would otherwise have longer.
         if not self._ended_at and now_s() > min(self._heard_at, asked_at) + KILL_AFTER_S:
             # A frozen relay tells its workers nothing, but they see its death.
             containment.kill_strays(self.pid)

@@ -42,6 +42,19 @@ class RelayStart:
     agent: FdSocket
     host_fds: dict[str, int]
     """What the agent shares with every worker on the host, by name."""
+    template_fd: int
+    """A pipe, by whose end the template sees that the relay has gone."""
+    has_told_template: bool = False
+
+    def report_scripts(self, pids: list[int]) -> None:
+        """If the relay is lost, its agent and its template leave these processes their time to save."""
+        words = b"".join(b" %d" % pid for pid in pids)
+        if not self.has_told_template:
+            self.has_told_template = True
+            with contextlib.suppress(BrokenPipeError):
+                os.write(self.template_fd, words)
+        with contextlib.suppress(ChannelError):
+            self.agent.try_send(Hello("scripts", body=words))
 
     def report_printed(self, total_bytes: int) -> None:
         with contextlib.suppress(ChannelError):

@@ -1,4 +1,8 @@
-"""Sends the scripts of `oarlock run` the signals that torchrun would. The relay does, so it takes no GIL."""
+"""Sends the scripts of `oarlock run` the signals that torchrun would. The relay does, so it takes no GIL.
+
+A program that a script has started may be a trainer that needs the signal, or a compressor that a save needs.
+So it gets the signal only when it would otherwise be killed, and then has its own time to exit.
+"""
 
 from __future__ import annotations
 
@@ -6,24 +10,34 @@ import contextlib
 import math
 import os
 import signal
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from oarlock._health.status_table import RUNS_ALONE, STOP_REQUESTED, ScriptStage, StatusTable
+from oarlock._host.containment import descendants
 from oarlock._io.loop import Loop
-from oarlock._protocol.timing import KILL_AFTER_S, now_s
+from oarlock._os.process_stat import is_plain_fork
+from oarlock._protocol.timing import KILL_AFTER_S, SCRIPT_EXIT_S, now_s
 
 _SAME_STOP_S = 2.0
+_LAST_CALL_S = SCRIPT_EXIT_S - KILL_AFTER_S
+"""The controller must hear of the added time before its own limit."""
 
 
 class ScriptSignals:
-    """`ranks` are those of the living workers, by pid."""
+    """`ranks` are those of the living workers, by pid. `on_delay` hears when time has been added."""
 
-    def __init__(self, loop: Loop, table: StatusTable, ranks: Mapping[int, int]) -> None:
+    def __init__(
+        self, loop: Loop, table: StatusTable, ranks: Mapping[int, int], on_delay: Callable[[], object]
+    ) -> None:
         self._loop, self._table, self._ranks = loop, table, ranks
         self._told: set[int] = set()
         """A second signal could interrupt the saving that the first began."""
         self._job_stopped_s = -math.inf
+        self._number: int = signal.SIGTERM
+        self._programs: list[int] = []
+        self._on_delay = on_delay
+        self.programs_due_s = -math.inf
 
     def _stage(self, rank: int) -> int:
         return self._table.row(rank, 0).words[RUNS_ALONE]
@@ -35,7 +49,8 @@ class ScriptSignals:
     def pass_on(self, number: bytes) -> None:
         """A signal that the command got."""
         if len(number) == 1 and number[0] in signal.valid_signals():
-            self._table.head[STOP_REQUESTED] = 1
+            self._table.head[STOP_REQUESTED], self._number = 1, number[0]
+            self._loop.after(_LAST_CALL_S, self.warn_programs)
             for pid, rank in self._ranks.items():
                 if self._stage(rank) < ScriptStage.FINALIZING:
                     self._send(pid, number[0])
@@ -48,6 +63,23 @@ class ScriptSignals:
                 self._send(pid, signal.SIGTERM)
         if not is_overdue:
             self._loop.after(KILL_AFTER_S, lambda: self.stop(is_overdue=True))
+            self._loop.after(_LAST_CALL_S, self.warn_programs)
+
+    def warn_programs(self) -> None:
+        """Once the ranks have gone, or their time is up. What a successful job leaves behind gets no time."""
+        is_unfinished = any(0 < self._stage(rank) < ScriptStage.GONE for rank in self._table.node.ranks)
+        if self._programs or not (is_unfinished or self._table.head[STOP_REQUESTED]):
+            return
+        self._programs = _programs_that_catch(os.getpid(), self._number)
+        for pid in self._programs:
+            self._send(pid, self._number)
+        if self._programs:
+            self.programs_due_s = now_s() + SCRIPT_EXIT_S
+            self._on_delay()
+
+    @property
+    def awaits_programs(self) -> bool:
+        return now_s() < self.programs_due_s and not set(self._programs).isdisjoint(descendants(os.getpid()))
 
     def _send(self, pid: int, number: int) -> None:
         self._told.add(pid)
@@ -59,6 +91,16 @@ class ScriptSignals:
     def note_sigterm(self, *_: object) -> None:
         """The relay's handler. Whoever signals it is stopping the whole job, and signals the scripts too."""
         self._job_stopped_s = now_s()
+
+
+def _programs_that_catch(ancestor: int, number: int) -> list[int]:
+    """A plain fork has its parent's handler, which could write the fork's old state over a good save."""
+    found = []
+    for pid in descendants(ancestor):
+        with contextlib.suppress(OSError):
+            if _catches(pid, number) and not is_plain_fork(pid):
+                found.append(pid)
+    return found
 
 
 def _catches(pid: int, number: int) -> bool:

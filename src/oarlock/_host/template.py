@@ -44,7 +44,7 @@ from oarlock._os import process_control
 from oarlock._os.reserves import check_descriptors, run_through_shortages, shortage, spare_descriptors
 from oarlock._protocol import module_archive
 from oarlock._protocol.environment import ENVIRONMENT, Environment
-from oarlock._protocol.timing import DEAD_RELAY_S, ORPHAN_S
+from oarlock._protocol.timing import ORPHAN_S
 from oarlock._worker import places
 from oarlock._worker.teardown import note_inherited
 from oarlock.errors import ChannelError
@@ -146,7 +146,8 @@ class Template:
         # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
         watched, held = os.pipe()
         self._groups[order.mark], self._module_folders[order.mark] = 0, order.module_folder
-        self._loop.on_readable(watched, lambda: self._hear_relay(watched, order.mark))
+        heard = bytearray()
+        self._loop.on_readable(watched, lambda: self._hear_relay(watched, order.mark, heard))
         kept = [*fds, held]
         try:
             helper = processes.fork("oarlock-forker", kept, fork_relay)
@@ -173,7 +174,15 @@ class Template:
         link = takeover.inherit(fds[1 + shared :], key)
         run_relay(
             RelayStart(
-                order.spec, order.node, environment, order.secret, order.interface, link, agent, host_fds
+                order.spec,
+                order.node,
+                environment,
+                order.secret,
+                order.interface,
+                link,
+                agent,
+                host_fds,
+                held,
             )
         )
         containment.kill_strays(os.getpid())
@@ -185,13 +194,17 @@ class Template:
             module_archive.remove(order.module_folder)
             os.killpg(0, signal.SIGKILL)
 
-    def _hear_relay(self, watched: int, mark: int) -> None:
-        if pid := os.read(watched, 32):
-            self._groups[mark] = int(pid)
+    def _hear_relay(self, watched: int, mark: int, heard: bytearray) -> None:
+        """It writes its own pid, and later those of any scripts."""
+        if data := os.read(watched, 4096):
+            heard += data
+            self._groups[mark] = int(heard.split()[0])
             return
         self._loop.on_readable(watched, None)
         os.close(watched)
-        self._loop.after(DEAD_RELAY_S, lambda: self._sweep(mark))
+        containment.after_orphans(
+            self._loop, mark, list(map(int, heard.split()[1:])), lambda: self._sweep(mark)
+        )
 
     def _sweep(self, *marks: int) -> None:
         for mark in marks:

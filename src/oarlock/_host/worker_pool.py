@@ -32,7 +32,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop, send_and_close
 from oarlock._native import signal_thread, stretch_slice
 from oarlock._os.process_control import adopt_orphans, line_buffer_c_stdout, signal_on_parent_exit
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_ns
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SCRIPT_EXIT_S, now_ns, now_s
 from oarlock._worker.main import STACK_SIGNAL, WorkerStart, run_worker
 
 _WORKERS_A_CORE = 32
@@ -60,7 +60,10 @@ class WorkerPool:
         self.started = 0
         self._output = OutputSender(loop, start.report_printed)
         self.stacks = StackReader(loop, table, self._signal_for_stack)
-        self._scripts = ScriptSignals(loop, table, self._ranks)
+        self._scripts = ScriptSignals(loop, table, self._ranks, lambda: self._allow(SCRIPT_EXIT_S))
+        self._exit_at_ns, self._delay_s = 0, 0.0
+        self._last_exit: tuple[int, int] | None = None
+        """The last worker's rank and code, until they are reported. The controller waits for that."""
         signal.signal(signal.SIGTERM, self._scripts.note_sigterm)
         self._on_gone: Callable[[], object] | None = None
         self._latest_exit_ns = 1 << 62
@@ -72,8 +75,8 @@ class WorkerPool:
         return len(self._helpers) < self._cores
 
     @property
-    def runs_scripts(self) -> bool:
-        return self._scripts.are_in_use
+    def script_pids(self) -> list[int]:
+        return list(self._ranks) if self._scripts.are_in_use else []
 
     def start_some(self) -> None:
         """Forks the next helper. Each has one worker fewer than the last, so that all finish together."""
@@ -172,7 +175,11 @@ class WorkerPool:
         rows = self._helpers.pop(pid, [])
         self._ranks.update((row.words[PID], row.rank) for row in rows if row.words[PID])
         if (rank := self._ranks.pop(pid, None)) is not None:
-            self._output.report_exit(rank, code)
+            if self._ranks:
+                self._output.report_exit(rank, code)
+            else:
+                self._last_exit = rank, code
+                self._scripts.warn_programs()
         self._finish_if_empty()
         if rows and code:
             if code > 1:
@@ -185,18 +192,24 @@ class WorkerPool:
         self._on_gone = on_gone
         self._output.report_stopped(self._table.node.first)
         self._scripts.stop()
-        exit_at_ns = self._table.head[EXIT_AT_NS]
-
-        def allow(delay_s: float) -> None:
-            self._table.head[EXIT_AT_NS] = min(exit_at_ns + int(delay_s * 1e9), self._latest_exit_ns)
-            self._output.report_delay(delay_s)
+        self._exit_at_ns = self._table.head[EXIT_AT_NS]
 
         def give_up() -> None:
+            if (left_s := self._scripts.programs_due_s - now_s()) > 0:
+                return self._loop.after(left_s, give_up)
             self._kill(grace_s)
             self._loop.after(KILL_AFTER_S, lambda: self._output.after_spool(on_gone))
 
-        time_exit(self._loop, self._ranks.keys(), grace_s, work_s, allow, give_up)
+        time_exit(self._loop, self._ranks.keys(), grace_s, work_s, self._allow, give_up)
         self._loop.after(0, self._finish_if_empty)
+
+    def _allow(self, delay_s: float) -> None:
+        """Adds that to the workers' time to exit, unless more has been added."""
+        self._delay_s = max(self._delay_s, delay_s)
+        if self._exit_at_ns:
+            exit_at_ns = self._exit_at_ns + int(self._delay_s * 1e9)
+            self._table.head[EXIT_AT_NS] = min(exit_at_ns, self._latest_exit_ns)
+        self._output.report_delay(self._delay_s)
 
     def hurry(self) -> None:
         """After `shut_down`. Leaves workers at most the usual second, and lets them know."""
@@ -205,6 +218,11 @@ class WorkerPool:
         self._loop.after(KILL_AFTER_S, lambda: self._kill(KILL_AFTER_S))
 
     def _finish_if_empty(self) -> None:
+        if self._last_exit:
+            if self._scripts.awaits_programs and now_ns() < self._latest_exit_ns:
+                return self._loop.after(PING_S, self._finish_if_empty)
+            self._output.report_exit(*self._last_exit)
+            self._last_exit = None
         if (on_gone := self._on_gone) and not self._ranks and not self._helpers:
             self._on_gone = None
             self._output.finish(on_gone)

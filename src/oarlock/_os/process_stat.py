@@ -16,6 +16,11 @@ def stat_of(pid: int | str) -> list[bytes]:
         return file.read().rpartition(b")")[2].split()
 
 
+def is_plain_fork(pid: int) -> bool:
+    """Whether it still runs its parent's program. Raises `OSError` if it has gone."""
+    return bool(int(stat_of(pid)[6]) & _FORKED_WITHOUT_EXEC)
+
+
 def program_began_s() -> float:
     """A wall-clock time before which this process imported nothing. A fork has its parent's modules."""
     try:

@@ -25,6 +25,7 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._os.thread_sleeps import is_parked
 from oarlock._protocol.timing import PING_S, SCRIPT_EXIT_S, now_ns
+from oarlock._worker.script_orphan import RelayStandIn
 from oarlock.errors import SessionEnded, WorkerStuck
 
 _REQUESTS_TO_STOP = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT}
@@ -57,7 +58,7 @@ class _NativeWaits:
         return in_torch if were_parked or self._were_parked else set()
 
 
-def watch_script(health: StreamHealth) -> None:
+def watch_script(health: StreamHealth, stand_in: RelayStandIn) -> None:
     words, main = health.words, threading.main_thread().ident or 0
     native = _NativeWaits()
     while not health.cause:
@@ -69,6 +70,7 @@ def watch_script(health: StreamHealth) -> None:
         words[ALL_BLOCKED_NS] = (words[ALL_BLOCKED_NS] or now_ns()) if is_hopeless else 0
         with contextlib.suppress(SessionEnded):
             _fail_a_call_that_holds_up_a_stop(health)
+    stand_in.await_loss()
 
 
 def _fail_a_call_that_holds_up_a_stop(health: StreamHealth) -> None:

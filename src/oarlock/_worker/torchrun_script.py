@@ -42,6 +42,7 @@ from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._worker.open_files import flush_files
 from oarlock._worker.script_input import take_input
+from oarlock._worker.script_orphan import RelayStandIn
 from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally
 from oarlock.errors import SessionEnded
@@ -71,7 +72,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     vars(sys).update(__stdout__=sys.stdout, __stderr__=sys.stderr)  # Or wrapping one anew would close it.
     if script.offered_input is not None:
         take_input(script.offered_input)
-    start_thread("oarlock-script", watch_script, health)
+    start_thread("oarlock-script", watch_script, health, RelayStandIn(health))
     streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()
     if not script.keep_gloo:

@@ -18,7 +18,7 @@ from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import Hello
 from oarlock._os.thread_pool import Pool
 from oarlock._protocol.spec import Node
-from oarlock._protocol.timing import KILL_AFTER_S, LINK_SILENCE_S, SCRIPT_EXIT_S
+from oarlock._protocol.timing import KILL_AFTER_S, LINK_SILENCE_S, ORPHAN_S, PING_S, SCRIPT_EXIT_S
 from oarlock._worker.torchrun_script import Script, run_script
 from oarlock.errors import HostLost, OarlockError, SessionEnded, StoreLost, WorkerFrozen, WorkerLost
 
@@ -59,7 +59,7 @@ class StopRequest:
         if not self.number:
             self.number, self._heard_at, self.kill_at = number, now, now + SCRIPT_EXIT_S
         elif number == signal.SIGINT and now > self._heard_at + _ECHO_S:
-            self.kill_at = now
+            self.kill_at = -math.inf
 
 
 class Attempt:
@@ -91,9 +91,11 @@ class Attempt:
         return status
 
     def _wait(self, is_over: Callable[[], object], timeout_s: float) -> None:
-        overdue = time.monotonic() + timeout_s
+        """A host that has signalled its scripts' own programs adds the whole time to exit once more."""
+        overdue, output = time.monotonic() + timeout_s, self._generation.output
         while not is_over() and time.monotonic() < min(
-            overdue + self._generation.output.exit_delay_s, self._stop.kill_at
+            overdue + output.exit_delay_s * (timeout_s > KILL_AFTER_S),
+            self._stop.kill_at + (SCRIPT_EXIT_S if output.exit_delay_s >= SCRIPT_EXIT_S else 0),
         ):
             if self._stop.number and not self._has_signalled and not self._session.ending:
                 self._has_signalled = True
@@ -105,21 +107,30 @@ class Attempt:
 
     def _pass_signal_on(self, node: Node) -> None:
         """If that fails, the host's scripts get SIGTERM when the generation ends."""
-        hello = Hello(
-            "signal", self._generation.spec.generation, node.first, bytes([self._stop.number]), closes=True
-        )
         try:
-            self._generation.connector_of(node.first).open(
-                hello, deadline(LINK_SILENCE_S, "a signal")
-            ).close()
+            self._send(node, bytes([self._stop.number]), LINK_SILENCE_S)
         except OarlockError as error:
             say(f"could not pass the signal on to {node.host}: {error}")
+
+    def _send(self, node: Node, number: bytes, timeout_s: float) -> None:
+        hello = Hello("signal", self._generation.spec.generation, node.first, number, closes=True)
+        self._generation.connector_of(node.first).open(hello, deadline(timeout_s, "a signal")).close()
+
+    def _has_scripts(self, node: Node) -> bool:
+        """An agent takes an empty signal for as long as it leaves a generation's processes alive."""
+        try:
+            self._send(node, b"", KILL_AFTER_S)
+        except OarlockError:
+            return False
+        time.sleep(PING_S)
+        return True
 
     def _let_scripts_exit(self) -> int:
         spec, output, ending = self._generation.spec, self._generation.output, self._session.ending
         status, ranks = report(ending) if ending else 0, set(range(spec.size))
         if isinstance(ending, WorkerFrozen):
             ranks.discard(ending.rank)
+        alive = ranks.copy()
         self._generation.leave("oarlock run has ended the job")
         output.wait_for_exit(0)  # From now on a slow reader holds nobody back.
         if isinstance(ending, HostLost | StoreLost):  # Its relay may have outlived its store or its agent.
@@ -130,6 +141,8 @@ class Attempt:
         self._wait(
             lambda: output.is_finished or ranks <= set(output.exit_codes), SCRIPT_EXIT_S + KILL_AFTER_S
         )
+        unheard = [node for node in spec.nodes if alive.intersection(node.ranks) - set(output.exit_codes)]
+        self._wait(lambda: not any(map(self._has_scripts, unheard)), ORPHAN_S + SCRIPT_EXIT_S)
         for rank in sorted(ranks):
             if (code := output.exit_codes.get(rank)) is None:
                 say(f"{spec.name(rank)} did not finish exiting")

@@ -11,7 +11,7 @@
 static struct {
     Py_buffer done, moved_ns, idle, stage, ended;
     uint64_t command, last_stage;
-    pid_t pid;
+    pid_t pid, relay;
 } script;
 
 static _Atomic int64_t *word(Py_buffer *buffer) { return buffer->buf; }
@@ -61,7 +61,7 @@ static void stay(void) {
     *word(&script.moved_ns) = now_ns();
     publish(script.done.buf, script.command);
     *word(&script.idle) = 1;
-    while (!*word(&script.ended)) poll(NULL, 0, 10);
+    while (!*word(&script.ended) && getppid() == script.relay) poll(NULL, 0, 10);
 }
 
 static void flush_and_stay(void) {
@@ -70,6 +70,7 @@ static void flush_and_stay(void) {
 }
 
 static PyObject *py_prepare_to_stay(PyObject *module, ARGUMENTS) {
+    script.relay = getppid();
     if (atexit(flush_and_stay)) return PyErr_NoMemory();
     Py_RETURN_NONE;
 }

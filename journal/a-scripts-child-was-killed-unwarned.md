@@ -1,0 +1,17 @@
+# A script's child was killed without a signal
+
+**Found by.** An independent check of the clients, run by a model. Part of it is open.
+
+**How it showed.** A rank was a wrapper around a trainer that saves on SIGTERM. torchrun signals the rank's process group. Oarlock signalled only the rank, and later killed the trainer.
+
+**What failed.** [Signalling children at once](scripts-lost-their-saves-at-a-stop.md) killed the `xz` that a save went through, and gave two signals to a trainer whose rank passed its own on.
+From outside, a rank that has set a flag and waits for `xz` looks just like one that waits for a trainer.
+
+**Fix.** The relay signals a program only where it would have killed it: once the host's last rank has gone, or in the last second of the 30. It then waits up to 30 s for it, and holds back the last rank's exit code so that the command waits too.
+So no program gets a signal more than a second before the kill that it got before. A plain fork gets none: it has its parent's handler and an old copy of the weights, and would write them over the parent's save.
+
+**Cost.** A stop may take 59 s. A leftover program that catches SIGTERM and goes on delays a restart by 30 s. A job that succeeds waits for nothing.
+
+**Open.** A wrapper that outlives the signal keeps it from its trainer for 29 s, which is too late under a scheduler that allows 30. With a frozen rank on its host, or no relay, the job ends without the signal.
+
+**Tests.** Those of trainers and forks in tests/host/test_stopping_scripts.py. `test_a_trainer_gets_its_signal_as_soon_as_its_rank_does` is an expected failure.
