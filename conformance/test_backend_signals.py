@@ -10,6 +10,8 @@ import pytest
 import torch
 import torch.distributed as dist
 
+from tests.collectives.test_signals import kinds_seen_after_a_cut
+
 SCRIPT = """
 import signal, sys, threading, time, traceback, oarlock, torch, torch.distributed as dist
 from oarlock._collectives.context import current
@@ -257,3 +259,14 @@ time.sleep(60)
     with pytest.raises(subprocess.CalledProcessError) as caught:
         run_script(tmp_path, source)
     assert caught.value.stdout == "[rank 0] True\n"
+
+
+@pytest.mark.parametrize("is_message", [False, True])
+def test_in_a_session_a_handler_finds_no_half_of_a_failed_operation(tmp_path, is_message):
+    def fill(weights):
+        dist.init_process_group("oarlock")
+        if not is_message:
+            return dist.broadcast(torch.from_numpy(weights), 0)
+        return (dist.recv if dist.get_rank() else dist.send)(torch.from_numpy(weights), 1 - dist.get_rank())
+
+    assert kinds_seen_after_a_cut(tmp_path, fill, preload=["torch"]) == "1"

@@ -688,7 +688,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A first message needs its receiver's interpreter](a-first-message-needs-its-receivers-interpreter.md) | A sender gives up on a script that has ended, but still waits for a held GIL. |
 | [The window for replies stalled fetches](the-window-for-replies-stalled-fetches.md) | It now grows to fill its link, and opens when receipts stop. |
 | [A put crawled at one host's uplink](a-put-crawled-at-one-hosts-uplink.md) | Values that the controller had seeded were never reviewed. |
-| [A handler can save half an array](a-handler-can-save-half-an-array.md) | Undoing a failed collective still leaves half a step. Open. |
+| [A handler could save half an array](a-handler-can-save-half-an-array.md) | While a worker has a handler, any failed call puts its array back. |
 | [`busy` does not cover another stream's job](busy-does-not-cover-another-streams-job.md) | The relay cannot tell which thread a command waits for. Open. |
 | [A cancelled future was still pending for `wait`](a-cancelled-future-was-pending.md) | The state is set on the callbacks' thread, so that Ctrl-C cannot leave waiters untold. |
 | [A copied module's function forgot its attribute](a-copied-function-forgot-its-attribute.md) | [The check for state](a-copied-module-has-no-state.md) reads the code, and saw only `f.name`. |

@@ -13,6 +13,10 @@ Under uvloop, an idle survivor also skipped its tasks' `finally` blocks.
 a save of 0.7 s after the fault was broken off, and its `with` block closed a valid gzip file with rows missing. Nothing can tell a command that will end in time from one that will not.
 The signal's handler also hid scripts' deadlocks at first, since their watch took it for the script's own.
 
+**A second attempt,** in a trial, ran the exit handlers on the main thread just before the kill, without unwinding the command. No `with` block closed, and the gzip file was whole.
+But a handler that saved 20 layers, which the command was updating, wrote a mixture of two steps in 8 runs of 10. Today's kill leaves the last good save. Nothing tells a handler that closes from one that saves.
+Python, too, runs no exit handlers and flushes nothing when torchrun's SIGTERM ends a survivor.
+
 **What remains.** Interrupting only after the whole second would delay the kill, and so every such restart, and would still make a longer save look whole. Running the handlers on another thread would let one save what the command is still changing.
 
 If a native call keeps the GIL, files are not flushed either. Their buffers are private to objects that need the GIL, and a worker cannot be given unbounded time. The only other way is to take buffering away from every file.

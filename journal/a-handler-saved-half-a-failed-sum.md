@@ -12,6 +12,6 @@
 
 **Cost.** In such scripts, a copy of each result in time and memory, and small sums lose their shortcut. Other scripts pay one look at the handler.
 
-**Open.** `recv`, and Oarlock's own collectives with `out=`, keep no copy. See [the handlers that are left](handlers-that-can-still-lose-a-save.md).
+**Later,** this was [widened to every call and handler](a-handler-can-save-half-an-array.md).
 
 **Test.** `test_after_a_peers_death_a_handler_finds_the_tensor_as_it_was_or_whole`.

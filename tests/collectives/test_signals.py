@@ -65,12 +65,13 @@ def test_a_handler_runs_once_its_collective_has_failed(gate, tmp_path):
     assert (tmp_path / "cause").read_text() == "WorkerLost"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing knows what a handler will save")
-def test_a_handler_saves_no_array_that_a_failed_collective_left_half_written(tmp_path):
+def kinds_seen_after_a_cut(tmp_path, fill, **options):
+    """How many values a handler finds in an array, after a link broke while `fill` was half way."""
+
     def step():
         weights = np.full(4 << 20, 1 - oarlock.rank(), np.float32)
         signal.signal(signal.SIGUSR1, lambda *_: (tmp_path / "kinds").write_text(f"{np.ptp(weights) + 1:g}"))
-        oarlock.broadcast(weights, 0, out=weights)
+        fill(weights)
 
     def cut_halfway(piece, *_):
         passed.append(len(piece))
@@ -84,8 +85,20 @@ def test_a_handler_saves_no_array_that_a_failed_collective_left_half_written(tmp
         Proxy(hosts[0]) as first,
         Proxy(hosts[1]) as second,
         pytest.raises(oarlock.LinkFailed),
-        oarlock.Session(2, hosts=[first.address, second.address]) as session,
+        oarlock.Session(2, hosts=[first.address, second.address], **options) as session,
     ):
         passed, first.filter, second.filter = [], cut_halfway, cut_halfway
         session.call(step).gather()
-    assert not (tmp_path / "kinds").exists() or (tmp_path / "kinds").read_text() == "1"
+    return (tmp_path / "kinds").read_text()
+
+
+FILLS = {
+    "broadcast": lambda x: oarlock.broadcast(x, 0, out=x),
+    "a kept group's": lambda x: oarlock.group([0, 1]).broadcast(x, 0, out=x),
+    "recv": lambda x: oarlock.recv(0, out=x) if oarlock.rank() else oarlock.send(x, 1),
+}
+
+
+@pytest.mark.parametrize("name", FILLS)
+def test_a_handler_saves_no_array_that_a_failed_collective_left_half_written(tmp_path, name):
+    assert kinds_seen_after_a_cut(tmp_path, FILLS[name]) == "1"

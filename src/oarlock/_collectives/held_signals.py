@@ -17,6 +17,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, ParamSpec, TypeAlias, TypeVar
 
+from oarlock._compat.signals import saving_signals
 from oarlock._native import is_in_command
 
 _P = ParamSpec("_P")
@@ -33,19 +34,22 @@ def holding_signals(
     function: Callable[_P, _T],
     as_guest: Callable[[Callable[_P, _T], Any, Any], _T] | None = None,
     on_interrupt: _OnInterrupt | None = None,
+    with_spare: Callable[_P, _T] | None = None,
 ) -> Callable[_P, _T]:
     """`as_guest` makes the call if it is not a command's own. It is here because a second wrapper is slow.
 
     `on_interrupt` gets the function's name, and whatever a handler has raised in place of its result.
+    `with_spare` stands in for the function while a handler may save its `out`.
     """
 
     @functools.wraps(function)
     def call(*args: _P.args, **named: _P.kwargs) -> _T:
         try:
             try:
+                chosen = with_spare if saving_signals and with_spare and "out" in named else function
                 if as_guest is None or is_in_command():
-                    return function(*args, **named)
-                return as_guest(function, args, named)
+                    return chosen(*args, **named)
+                return as_guest(chosen, args, named)
             finally:
                 if _held:
                     _release(sys._getframe())

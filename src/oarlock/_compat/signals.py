@@ -8,6 +8,10 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+_NOT_FOR_SAVES = signal.SIGCHLD, signal.SIGWINCH, signal.SIGPROF, signal.SIGVTALRM
+saving_signals: set[int] = set()
+"""Those for which the program has a handler that may save its work."""
+
 
 class _Routed(functools.partial[Any]):
     """Its first argument is the handler that the program gave."""
@@ -22,7 +26,9 @@ def route_handlers(run: Callable[[Any, int, Any], object]) -> None:
         return handler.args[0] if type(handler) is _Routed else handler
 
     def install_routed(number: int, handler: Any) -> Any:
-        return as_given(install(number, _Routed(run, handler) if callable(handler) else handler))
+        previous = install(number, _Routed(run, handler) if callable(handler) else handler)
+        (saving_signals.add if _may_save(number, handler) else saving_signals.discard)(number)
+        return as_given(previous)
 
     native.signal, native.getsignal = install_routed, lambda number: as_given(look_up(number))
     for number in signal.valid_signals():
@@ -30,6 +36,7 @@ def route_handlers(run: Callable[[Any, int, Any], object]) -> None:
             install_routed(number, handler)
 
 
-def has_handler(number: int) -> bool:
-    """`signal.getsignal` takes microseconds, to try the handler as a member of an enum."""
-    return callable(sys.modules["_signal"].getsignal(number))
+def _may_save(number: int, handler: object) -> bool:
+    is_the_runtimes = str(getattr(handler, "__module__", "")).startswith("oarlock.")
+    is_the_programs = callable(handler) and handler is not signal.default_int_handler and not is_the_runtimes
+    return is_the_programs and number not in _NOT_FOR_SAVES

@@ -9,6 +9,7 @@ bare tensors, and a root or an operation in place of the options.
 
 from __future__ import annotations
 
+import functools
 import itertools
 import os
 import resource
@@ -30,6 +31,8 @@ from oarlock._collectives.group import Group
 from oarlock._collectives.handles import communicating_for_torch
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
+from oarlock._collectives.spares import keep, run_with_spares
+from oarlock._compat.signals import saving_signals
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._compat.torch_distributed import (
     C10D_MODULE,
@@ -46,7 +49,6 @@ from oarlock._torch.call_forms import is_in_mode, is_profiling, operation
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._torch.operations import Collective, Members, Read
 from oarlock._torch.reduce_ops import SUMS
-from oarlock._torch.spares import may_be_saved, undone_on_failure
 from oarlock._torch.work import BlockWork, CollectiveWork, Finished, TransferWork
 from oarlock._torch.work_registry import show_to_graphs, unfinished_results
 from oarlock.errors import SessionEnded
@@ -159,8 +161,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
             for collective in collectives:
                 collective(group)
 
-        if self._streams and may_be_saved():
-            run = undone_on_failure(run, results, context.health.moved)
+        if saving_signals:
+            run = functools.partial(run_with_spares, run, memory_of(results))
         if getattr(options, "asyncOp", True):
             group._comm.check_targets("an asynchronous collective")
             work = CollectiveWork(context, run, results)
@@ -346,8 +348,10 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
         p2p, array = current().p2p, target(as_bits_if_opaque(tensor))
+        undo = keep([array]) if saving_signals and array.flags.c_contiguous else None
         transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
-        work = TransferWork(p2p, transfer, self._members.ranks, None if array.flags.c_contiguous else array)
+        into = None if array.flags.c_contiguous else array
+        work = TransferWork(p2p, transfer, self._members.ranks, into, undo)
         return show_to_graphs(self._message(work), [tensor])
 
     # Torch's older names for the same methods.
@@ -378,7 +382,7 @@ def _all_reduce(tensor: Any, op: Any = _SUM, group: Any = None, async_op: bool =
         and is_in_command()
         and type(chosen := dist.group.WORLD if group is None else group) is ProcessGroup
         and not _coalescing
-        and not (is_profiling() or is_in_mode() or (chosen._streams and may_be_saved()))
+        and not (is_profiling() or is_in_mode() or saving_signals)
         and not _has_torch_function(tensor)
         and (found := chosen._plain_sum(tensor))
     ):
@@ -394,7 +398,8 @@ def _send(tensor: Any, dst: Any = None, group: Any = None, tag: int = 0, group_d
 
 
 def _recv(tensor: Any, src: Any = None, group: Any = None, tag: int = 0, group_src: Any = None) -> Any:
-    if (found := _plain_message(tensor, src, group, group_src, tag)) and _recv_at(*found) is tensor:
+    found = None if saving_signals else _plain_message(tensor, src, group, group_src, tag)
+    if found and _recv_at(*found) is tensor:
         return found[0]
     return _torch_recv(tensor, src, group, tag, group_src)
 

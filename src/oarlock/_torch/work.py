@@ -17,10 +17,10 @@ from oarlock._collectives.context import Context
 from oarlock._collectives.held_signals import holding_signals
 from oarlock._collectives.nonblocking import Request, waiting_with_timeout
 from oarlock._collectives.p2p import PointToPoint, Transfer
+from oarlock._collectives.spares import await_undoing
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
-from oarlock._torch.spares import await_undoing
 from oarlock.errors import CollectiveRefused, SessionEnded
 
 
@@ -141,14 +141,27 @@ class TransferWork(dist.Work):  # type: ignore[misc]
     """An `isend`, or an `irecv` whose wait may copy to `into`. `ranks` are the members' in the session."""
 
     def __init__(
-        self, p2p: PointToPoint, transfer: Transfer, ranks: list[int], into: np.ndarray | None
+        self,
+        p2p: PointToPoint,
+        transfer: Transfer,
+        ranks: list[int],
+        into: np.ndarray | None,
+        undo: Callable[[], None] | None = None,
     ) -> None:
         super().__init__()
         self._p2p, self._transfer, self._ranks, self._into = p2p, transfer, ranks, into
+        self._undo = undo
 
     @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
-        _wait(self._p2p.wait, self._transfer, timeout)
+        try:
+            _wait(self._p2p.wait, self._transfer, timeout)
+        except SessionEnded:
+            if undo := self._undo:
+                self._undo = None
+                undo()
+            raise
+        self._undo = None
         if (into := self._into) is not None:
             into[...], self._into = self._transfer.buffer.reshape(into.shape), None
         work_registry.note_waited(self)
