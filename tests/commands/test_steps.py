@@ -318,11 +318,13 @@ def test_what_would_wait_for_ever_for_a_step_raises(tmp_path):
         await asyncio.sleep(0)
         with pytest.raises(RuntimeError, match="async with"):
             session.recover()
-        with pytest.raises(RuntimeError, match="exclusive"):
-            async with session.aio.exclusive():
-                await session.aio.recover()
+        async with session.aio.exclusive():
+            await session.aio.recover()
         begin.set()
         await asyncio.sleep(0)
+        with pytest.raises(RuntimeError, match="exclusive"):
+            async with session.stream().step(), session.aio.exclusive():
+                await session.aio.recover()
         with pytest.raises(RuntimeError, match="aio"), session.exclusive():
             pass
         with session.trace(tmp_path / "trace.json"):  # It changes no answer, so it need not wait.

@@ -11,6 +11,7 @@ import math
 import numbers
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 
@@ -48,6 +49,8 @@ class Block:
         self.thread: threading.Thread | None = None
         self.barriers: list[dict[int, int]] = []
         """That of its start, and then that of its end."""
+        self.opener: Callable[[], object] = bool
+        """Weakly, its task or thread."""
         self.may_split: Callable[[Step], bool] = lambda step: False
         self._enter, self._gate = enter, threading.Lock()
         self._gate.acquire()
@@ -62,7 +65,7 @@ class Block:
         if self.thread:
             raise RuntimeError(f"each `with` needs its own call of {self.made_by}()")
         try:
-            self.thread = threading.current_thread()
+            self.thread, self.opener = threading.current_thread(), weakref.ref(task_or_thread())
             self._enter(self)
         except BaseException:
             self._exit(None, None, None)

@@ -1,7 +1,8 @@
 """`step` blocks, which take turns on a stream, and `recover`, which takes its turn between them.
 
 A block covers its thread, or its task and those that the task starts. One that is opened inside another takes
-turns only with its siblings, and holds the outer one's turn until it ends.
+turns only with its siblings, and holds the outer one's turn until it ends. One inside `exclusive` passes
+those that cannot begin until that ends.
 
 A block that an exception ends after its first call may be half issued, so it counts as a failure.
 
@@ -57,6 +58,8 @@ class Steps(Turns):
         self.numbers = itertools.count(1)
         self.begun: set[Step] = set()
         """Those that have issued a call, until their ends have been looked at."""
+        self.passers: list[Step] = []
+        """Has the open blocks that have passed others."""
 
     def note_call(self, change: int) -> list[Step]:
         """The caller is about to place one, in that change or none. Returns its blocks. Raises `Refused`."""
@@ -118,6 +121,8 @@ class Step(Turns):
         self._queue: CommandQueue | None = queue
         """Only until it is entered, since contexts keep a block for longer than its session."""
         self._ahead: Step | None = None
+        self._exclusive: object = None
+        """The innermost `exclusive` block in which it was opened."""
         self.thread, self.waited_s = 0, 0.0
         self.unit: Unit | None = None
         self.is_kept = False
@@ -201,17 +206,32 @@ class Step(Turns):
         streams, began_s = queue.streams, time.monotonic()
         streams.generation.refuse_if_forked()
         streams.generation.check()
+        self._exclusive = block = streams.exclusive.callers_block if streams.exclusive.blocks else None
+
+        def may_pass() -> bool:
+            """Any other caller's block may be about to end. It could then interleave with those it passed."""
+            if not block or streams.exclusive.blocks[-1:] != (block,) or not block.is_open():
+                return False
+            is_own = block.opener() in (task_or_thread(), threading.current_thread())
+            has_passer = any(each._exclusive is block for each in self.steps.passers)
+            return is_own or has_passer or time.monotonic() - began_s > _PATIENCE_IN_EXCLUSIVE_S / 2
+
         with self.steps.lock:
             line, self.thread = self.steps.callers_step() or self.steps, threading.get_ident()
             self._ahead, line.last = line.last, self
-            if blocks_thread and any(each.thread == self.thread for each in _open_from(self._ahead)):
+            if blocks_thread and any(each.thread == self.thread for each in self._in_the_way(may_pass())):
                 raise RuntimeError("another task on this thread is in a step: use `async with`, or `aio`")
-        while (ahead := self._nearest_ahead()) or (
+        while (ahead := self._nearest_ahead(is_passing := may_pass())) or (
             time.monotonic() < streams.exclusive.wanted_until_s and not is_in_step()
         ):
             if (now_s := time.monotonic()) >= self._expiry_s:
                 raise TimeoutError("another thread or task was still inside `step()`")
-            if streams.exclusive.callers_block and now_s - began_s > _PATIENCE_IN_EXCLUSIVE_S:
+            if (
+                is_passing
+                and ahead
+                and ahead._exclusive is not block
+                and now_s - began_s > _PATIENCE_IN_EXCLUSIVE_S
+            ):
                 raise RuntimeError(
                     "another's step cannot end while this `exclusive` block keeps its commands out: "
                     "call `step()` or `recover()` outside that block"
@@ -221,16 +241,26 @@ class Step(Turns):
             streams.generation.check()
         with self.steps.lock:
             self.steps.revoke_if_broken(queue.sequencer.revoke)
-        self._ahead, self.is_kept = None, not queue.gate
+            while (ahead := self._ahead) and not (ahead.is_open() or any(_open_from(ahead.last))):
+                self._ahead = ahead._ahead
+            if ahead and block:
+                self.steps.passers = [*(each for each in self.steps.passers if each.is_open()), self]
+        self.is_kept = not queue.gate
         self.number = next(self.steps.numbers)
         self.opener = weakref.ref(task_or_thread())
         self._waiting.release()
         queue.sequencer.issuers.note_between_steps(calling_task())
         inside.set((*(each for each in inside.get() if each.is_open()), self))
 
-    def _nearest_ahead(self) -> Step | None:
+    def _nearest_ahead(self, may_pass: bool) -> Step | None:
         with self.steps.lock:
-            return next(_open_from(self._ahead), None)
+            return next(self._in_the_way(may_pass), None)
+
+    def _in_the_way(self, may_pass: bool) -> Iterator[Step]:
+        for each in _open_from(self._ahead):
+            if not may_pass or each._exclusive is self._exclusive or each in self.steps.begun:
+                yield each
+        yield from (each for each in self.steps.passers if each.is_open() and each not in inside.get())
 
 
 def _has_outlived(blocks: list[Step]) -> bool:
