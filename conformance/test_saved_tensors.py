@@ -1,9 +1,14 @@
 """Tensors through `save` and `restore`."""
 
+import dataclasses
+
 import pytest
 import torch
 
 import oarlock
+from oarlock._codec.values import Serialized
+from oarlock._controller.saved.cuts import Cut, Layout
+from tests.saved.stored import save_bytes
 
 
 def state_of(workers):
@@ -87,3 +92,20 @@ def test_the_result_of_a_functional_collective_is_cut_as_its_tensor(torch_sessio
 
     saved = torch_session.save(torch_session.call(total), axis=0).result(120)
     assert torch_session.on(0).restore(saved).get().tolist() == [4] * 8
+
+
+@pytest.mark.parametrize("scales", [(1, 1), (1, 2)])
+def test_a_subclass_of_format_1_is_cut_anew_unless_its_attributes_differ(torch_session, scales):
+    class Scaled(torch.nn.Parameter):
+        pass
+
+    parts = [Scaled(torch.full((2,), float(rank))) for rank in (0, 1)]
+    parts[0].scale, parts[1].scale = scales
+    saved = save_bytes(torch_session, [Serialized(each).whole() for each in parts])
+    layout = Layout([Cut(oarlock.Split(0), (((0, 2),), ((2, 4),)))], (0,))
+    ref = torch_session.on(0).restore(dataclasses.replace(saved, _contents=None, _layout=layout))
+    if scales == (1, 1):
+        assert (type(whole := ref.get()), whole.tolist(), whole.scale) == (Scaled, [0, 0, 1, 1], 1)
+    else:
+        with pytest.raises(oarlock.CommandError, match="differ by rank"):
+            ref.get()

@@ -628,6 +628,12 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A restore's search held up its session's ending](a-search-held-up-an-ending.md) | A restore raises the ending at once. |
 | [`status` missed a part that had lost every copy](status-misses-a-lost-part.md) | Each part's holders now look for the next. |
 | [Equal parts made all their hosts peers](equal-parts-made-all-hosts-peers.md) | Holders keep in touch in small groups. |
+| [MiniMax's right rule was refused](minimax-interleaves-its-heads.md) | It was missing from the models that interleave. |
+| [A slow lookup passed for a silent holder](a-slow-lookup-passed-for-a-silent-holder.md) | Its time counted against the connection's. |
+| [One wrong DNS answer left later saves with one copy](one-wrong-dns-answer-left-one-copy.md) | A generation remembered that two names were one agent. |
+| [A tensor's subclass that 0.7.0 saved could not be cut anew](an-old-tensor-subclass-was-not-cut.md) | A new save's refusals were applied to confirmed values. |
+| [Old and new classes met in one value of 0.7.0](old-and-new-classes-met-in-one-value.md) | Each class was matched alone. |
+| [A restore gave an object a class of another name](a-restore-gave-a-class-of-another-name.md) | Any class that was in the saver's variable was taken. |
 | [The save checks excused too much](the-save-checks-excused-too-much.md) | They now follow each copy, and new runs do an operator's work. |
 | [A DNS fault stopped a move](a-dns-fault-stopped-a-move.md) | Spares are known by address as well as by name. |
 | [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |

@@ -280,3 +280,40 @@ with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
     output_of = functools.partial(subprocess.check_output, text=True, timeout=120)
     handle = output_of([sys.executable, script, host, "done"]).strip()
     assert output_of([sys.executable, script, host, "pending", handle]) == "True\n"
+
+
+def test_a_variable_that_now_holds_another_class_does_not_supply_it(host):
+    program = """
+        import pickle, sys, oarlock
+        def kinds():
+            class Near: pass
+            class Far: pass
+            return Near, Far
+        with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+            Chosen, *others = kinds()[:: -1 if sys.argv[2:] else 1]
+            if not sys.argv[2:]:
+                sys.exit(print(pickle.dumps(session.save(session.call(Chosen)).result(60)).hex()))
+            print(type(session.restore(pickle.loads(bytes.fromhex(sys.argv[2]))).get()) is others[0])
+    """
+    assert run(program, host, run(program, host).strip()) == "True\n"
+
+
+def test_a_class_of_format_1_goes_on_knowing_the_objects_of_one_that_has_changed(host):
+    definition = """
+Inner = collections.namedtuple("Inner", "b" if sys.argv[2:] else "a")
+class Thing:
+    def __init__(self, x): self.inner = Inner(x)
+    x = property(lambda self: isinstance(self.inner, Inner) and self.inner[0])"""
+    assert restored_from_format_1(host, definition) == ["1", "False"]
+
+
+def test_a_marker_of_format_1_is_found_as_a_fields_default(host):
+    definition = """
+UNSET = object()
+@dataclasses.dataclass
+class Thing:
+    number: int
+    name: str = "run"
+    limit: object = UNSET
+    x = property(lambda self: self.limit is Thing.limit)"""
+    assert restored_from_format_1(host, definition) == ["True", "True"]

@@ -77,6 +77,13 @@ def test_interleaved_tensors_are_cut_as_one_between_their_groups(load, kind, nam
             load(config, {name: (shape, choice)}, workers)
 
 
+def test_minimax_interleaves_as_many_keys_as_queries(load):
+    config = MODEL | {"model_type": "minimax"}
+    assert load(config, {"qkv_proj.weight": ((72, 24), Split(0, heads=6))}) == [(36, 24)]
+    with pytest.raises(ValueError, match="interleaves the tensors"):
+        load(config, {"qkv_proj.weight": ((72, 24), Split(0, heads=6, layout="qkv"))})
+
+
 def test_one_key_value_head_lies_after_the_queries_and_codegen_has_four_groups(load):
     config = {"model_type": "falcon", "hidden_size": 24, "num_attention_heads": 6, "multi_query": True}
     split = Split(0, heads=6, kv_heads=1, layout="qkv")

@@ -25,6 +25,10 @@ _PACKAGE_START = re.compile(rb"\[.{4}(?:\(\x02\0\0\0){2}s\x0c\0\0\0(.{12})", re.
 """A marshalled list whose first item begins with the class's uid."""
 
 
+class _Marker(bytes):
+    """The uid of a bare `object()`."""
+
+
 class StoredClass(NamedTuple):
     uid: bytes
     name: str
@@ -36,10 +40,12 @@ class StoredClass(NamedTuple):
     """By attribute, the order of its fields."""
     own_orders: dict[str, tuple[str, ...]]
     """Those that it does not inherit. They tell a named tuple from a subclass of the same name."""
-    markers: dict[bytes, str]
-    """By uid, the name under which the definition has each bare `object()` that the value holds too."""
-    needs: tuple[StoredClass, ...] = ()
-    """The other classes that its definition brings."""
+    markers: dict[bytes, set[str]]
+    """By uid, the likely names of each bare `object()` that both the definition and the value hold."""
+    needs: set[bytes]
+    """The uids of the classes that it or its methods refer to."""
+    is_in_value: bool
+    """Otherwise only another class needs it."""
 
     def is_like(self, cls: type, fields: list[str]) -> bool:
         """Whether its objects fit that class. Tuples, flags and some dataclasses are pickled by position."""
@@ -63,42 +69,54 @@ def _orders_in(attributes: dict[str, Any]) -> dict[str, tuple[str, ...]]:
 
 def survey(part: memoryview, on_progress: Progress) -> tuple[list[StoredClass], bool]:
     """Its classes, and whether this Python can run its other functions."""
-    packages, uids, can_run, previous = list[bytes](), set[bytes](), True, None
+    packages, markers, can_run, previous = list[bytes](), set[bytes](), True, None
     for each in _constants(text) if _MENTION.search(text := _pickle_in(part)) else ():
         on_progress()
         if type(each) is bytes and CODE_START.match(each):
             can_run &= is_this_pythons(each)
         elif type(each) is bytes and (start := _PACKAGE_START.match(each)) and start[1] == previous:
             packages.append(each)
-            uids.discard(start[1])
-        elif type(each) is bytes and len(each) == _UID_BYTES:
-            uids.add(each)
+        elif type(each) is _Marker:
+            markers.add(each)
         previous = each
-    return [_stored_class(each, uids) for each in packages], can_run
+    classes = [each for package in packages for each in _classes_in(package, markers)]
+    classes.sort(key=lambda each: each.is_in_value)
+    return [*{each.uid: each for each in classes}.values()], can_run
 
 
-def _stored_class(package: bytes, uids: set[bytes]) -> StoredClass:
-    """`uids` may be those of the value's markers."""
-    definitions, skeletons, markers = dict[bytes, list[Any]](), dict[bytes, Any](), dict[bytes, str]()
-    for (uid, updates), variables in marshal.loads(package):
-        definitions[uid], skeletons[uid] = [word for each in updates for word in _words(each[2])], updates[0]
-        name = ""
-        for each in definitions[uid] + _words(variables):
-            name = each if type(each) is str and each.isidentifier() and each != "look_up" else name
-            if type(each) is bytes and each in uids:
-                markers[each] = name
-    found, can_run = [], is_this_pythons(package)
-    for uid, skeleton in skeletons.items():
-        after = dict(itertools.pairwise(word for word in _words(skeleton[2]) if type(word) is str))
-        name = f"{after['__module__'].replace('__mp_main__', '__main__')}:{after['__qualname__']}"
+def _classes_in(package: bytes, values_markers: set[bytes]) -> Iterator[StoredClass]:
+    exports, can_run = marshal.loads(package), is_this_pythons(package)
+    definitions = {
+        uid: [word for each in updates for word in _words(each[2])] for (uid, updates), _ in exports
+    }
+    bases = {uid: updates[0][3] for (uid, updates), _ in exports}
+    for at, ((uid, updates), variables) in enumerate(exports):
+        after = dict(itertools.pairwise(word for word in _words(updates[0][2]) if type(word) is str))
         for each in (lineage := [uid]):
-            lineage += [base for base in skeletons[each][3] if base in skeletons and base not in lineage]
-        words = [word for each in reversed(lineage) for word in definitions[each]]
-        flat = (*(None if type(each) is tuple else each for each in words),)
-        found.append(
-            StoredClass(uid, name, can_run, flat, _orders(words), _orders(definitions[uid]), markers)
+            lineage += [base for base in bases[each] if base in bases and base not in lineage]
+        inherited = [word for each in reversed(lineage) for word in definitions[each]]
+        used = definitions[uid] + _words(variables)
+        yield StoredClass(
+            uid,
+            name=f"{after['__module__'].replace('__mp_main__', '__main__')}:{after['__qualname__']}",
+            can_run=can_run,
+            words=(*(each if type(each) in (str, bytes, int) else None for each in inherited),),
+            orders=_orders(inherited),
+            own_orders=_orders(definitions[uid]),
+            markers=_names_before(values_markers, used),
+            needs={each for each in used if type(each) is bytes and each in bases},
+            is_in_value=not at,
         )
-    return found[0]._replace(needs=(*found[1:],))
+
+
+def _names_before(markers: set[bytes], words: list[Any]) -> dict[bytes, set[str]]:
+    names, name = dict[bytes, set[str]](), ""
+    for each in words:
+        if type(each) is str and each.isidentifier() and each != "look_up":
+            name = each
+        elif type(each) is _Marker and each in markers:
+            names.setdefault(bytes(each), set()).add(name)
+    return names
 
 
 def _orders(words: list[Any]) -> dict[str, tuple[str, ...]]:
@@ -120,7 +138,7 @@ def _pickle_in(block: memoryview) -> memoryview:
 
 
 def _constants(text: memoryview) -> Iterator[Any]:
-    """The strings, bytes, integers and tuples that a pickle pushes. In a tuple, all else is None."""
+    """The strings, bytes, integers, markers and tuples that a pickle pushes. In a tuple, all else is None."""
     stack, marks, memo = list[Any](), list[int](), list[Any]()
     for operation, value, _ in pickletools.genops(bytes(text)):
         name, taken = operation.name, operation.stack_before
@@ -129,17 +147,16 @@ def _constants(text: memoryview) -> Iterator[Any]:
         elif name == "MARK":
             marks.append(len(stack))
         elif name != "FRAME":
-            is_marked = pickletools.markobject in taken
-            start = (
-                marks.pop() - taken.index(pickletools.markobject) if is_marked else len(stack) - len(taken)
-            )
-            value = (
-                memo[value or 0]
-                if name.endswith("BINGET")
-                else (*stack[start:],)
-                if "TUPLE" in name
-                else value
-            )
+            start = len(stack) - len(taken)
+            if pickletools.markobject in taken:
+                start = marks.pop() - taken.index(pickletools.markobject)
+            match name, stack[start:]:
+                case "BINGET" | "LONG_BINGET", _:
+                    value = memo[value or 0]
+                case "REDUCE", [_, (bytes(uid), None)] if len(uid) == _UID_BYTES:
+                    value = _Marker(uid)
+                case _, items if "TUPLE" in name:
+                    value = (*items,)
             stack[start:] = [value] * len(operation.stack_after)
             if isinstance(value, str | bytes | int | tuple):
                 yield value

@@ -33,6 +33,8 @@ _NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
 _NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
 _HEAD_START_S = 0.25
 """Of a name's first address over its last."""
+LOOKUP_S = 12.0
+"""The C library tries up to three nameservers, and gives each 5 s."""
 _SLOW_LOOKUP_S = 0.5
 _last_answers: dict[tuple[str, int], Targets] = {}
 _slow_lookups: dict[tuple[str, int], tuple[threading.Thread, list[Targets | BaseException]]] = {}

@@ -17,7 +17,7 @@ from typing import Any, Generic, TypeAlias, TypeVar
 import msgspec
 
 from oarlock._io import takeover
-from oarlock._io.addresses import begin_connecting, connect, join_address, split_address
+from oarlock._io.addresses import LOOKUP_S, begin_connecting, connect, join_address, resolve, split_address
 from oarlock._io.byte_stream import ByteStream, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
@@ -130,8 +130,12 @@ def dial_from(
         except (OarlockError, OSError, MemoryError, ValueError, RuntimeError) as error:
             connected.append(as_error(error))
 
+    def connect_by_name() -> socket.socket:
+        resolve(*split_address(address), deadline(LOOKUP_S, "finding its address"))  # Its answer is kept.
+        return connect(address, deadline(SILENCE_S, "connecting"))
+
     def connect_on_a_thread() -> None:
-        start_thread("oarlock-lookup", attempt, partial(connect, address, deadline(SILENCE_S, "connecting")))
+        start_thread("oarlock-lookup", attempt, connect_by_name)
 
     def shake_hands() -> None:
         if not connected:

@@ -17,7 +17,7 @@ import msgspec
 
 from oarlock._controller.forks import close_in_children
 from oarlock._io import tls
-from oarlock._io.addresses import join_address, listen_on_loopback, resolve, split_address
+from oarlock._io.addresses import LOOKUP_S, join_address, listen_on_loopback, resolve, split_address
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, pipe_pair, socket_pair
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
@@ -31,8 +31,6 @@ from oarlock.errors import ChannelError, ResourceExhausted
 
 _T = TypeVar("_T")
 _EXIT_S = 2.0
-_LOOKUP_S = 12.0
-"""The C library tries up to three nameservers, and gives each 5 s."""
 last_agents: dict[str, str] = {}
 """Which agent last answered to each name."""
 
@@ -75,7 +73,7 @@ class Connector:
 
     def query(self, hello: Hello, decoder: msgspec.msgpack.Decoder[_T], timeout_s: float) -> _T:
         """Opens a connection whose far end sends one message, and returns that."""
-        self.look_up(deadline(_LOOKUP_S, "finding its address"))
+        self.look_up(deadline(LOOKUP_S, "finding its address"))
         watch = deadline(timeout_s, "its answer")
         with contextlib.closing(Channel(self.open(hello, watch))) as channel:
             return unpack(channel.next(watch)[3], decoder)

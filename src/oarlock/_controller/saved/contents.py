@@ -73,8 +73,7 @@ class Contents(NamedTuple):
         classes, routes = dict[Any, Any](), dict(reversed(self.routes))
         modules = _modules(name for name, *_ in self.classes)
         for name, uid, fields in self.classes:
-            route = routes.pop(uid, None)
-            guess = _at_path(name) if route is None else route and follow(route, modules)
+            guess = _at_path(name) if routes.pop(uid, None) is None else self._on_routes(name, uid, modules)
             if (own := _unnamed.get(uid)) is None and (own := _find(name, guess)) is None:
                 raise TypeError(
                     f"the saved value needs the class {_spelled(name)}, and this program has none of that "
@@ -103,18 +102,35 @@ class Contents(NamedTuple):
                 (classes[uid],) = markers
         return classes
 
+    def _on_routes(self, name: str, uid: bytes, modules: dict[str, object]) -> type | None:
+        """The one class of that name which is where the saver had it. A variable may hold another by now."""
+        held = (follow(route, modules) for own, route in self.routes if own == uid and route)
+        same = {each for each in held if isinstance(each, type) and class_name(each) == name}
+        return same.pop() if len(same) == 1 else None
+
 
 def supplied_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> dict[Any, Any]:
     """Classes and markers by uid. Those parts also hold definitions, which serve where no class here fits."""
-    stored = {each.uid: each for classes, _ in surveys for each in classes}
-    found: dict[bytes, Any] = {}
-    for classes in {(*(each.uid for each in classes),): classes for classes, _ in surveys}.values():
-        found |= _like(classes, classes)
-        needed = {need.uid: need for each in classes if each.uid not in found for need in each.needs}
-        further = [each for uid, each in needed.items() if uid not in stored]
-        found |= _like(further, classes + further)
-    lacking = [each for uid, each in stored.items() if uid not in found]
-    if any(name_of(found[need.uid]) for each in lacking for need in each.needs if need.uid in found):
+    every = sorted((each for classes, _ in surveys for each in classes), key=lambda each: each.is_in_value)
+    stored, like = {each.uid: each for each in every}, dict[bytes, dict[bytes, Any]]()
+    for classes, _ in surveys:
+        names = Counter(each.name for each in classes)
+        in_value = Counter(each.name for each in classes if each.is_in_value)
+        like |= {each.uid: {} for each in classes if (in_value if each.is_in_value else names)[each.name] > 1}
+    like |= {uid: _like(each) for uid, each in stored.items() if uid not in like}
+    # The program's methods would not know objects of a stored class, or its markers.
+    unlike = {uid for uid, each in stored.items() if not like[uid] and (each.is_in_value or each.markers)}
+    while users := {uid for uid, each in stored.items() if each.needs & unlike} - unlike:
+        unlike |= users
+    found, lacking = dict[bytes, Any](), list[StoredClass]()
+    for uid in (needed := [uid for uid, each in stored.items() if each.is_in_value]):
+        if like[uid] and uid not in unlike:
+            found |= like[uid]
+        else:
+            lacking.append(stored[uid])
+            needed += stored[uid].needs.difference(needed)
+    found |= {uid: each for own in like.values() for uid, each in own.items() if type(each) is object}
+    if any(name_of(found[uid]) for each in lacking for uid in each.needs & found.keys()):
         found, lacking = {}, [*stored.values()]  # A stored definition can refer only to a script's class.
     if not all([can_run for _, can_run in surveys] + [each.can_run for each in lacking]):
         more = "".join(f", or define the class {_spelled(each.name)} here" for each in lacking[:1])
@@ -125,18 +141,17 @@ def supplied_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> d
     return found
 
 
-def _like(classes: list[StoredClass], rivals: list[StoredClass]) -> dict[bytes, Any]:
-    """By uid, this program's classes that can take the place of those, and their markers."""
-    found, names = dict[bytes, Any](), Counter(each.name for each in rivals)
-    for each in classes:
-        own = _find(each.name, _at_path(each.name)) if names[each.name] == 1 else None
-        if own is not None and each.is_like(own, _fields(own).split(", ")):
-            module = sys.modules.get(own.__module__)
-            markers = {
-                key: getattr(own, name, getattr(module, name, None)) for key, name in each.markers.items()
-            }
-            if all(type(marker) is object for marker in markers.values()):
-                found |= {each.uid: own, **markers}
+def _like(stored: StoredClass) -> dict[bytes, Any]:
+    """By uid, this program's class that can take its place, if any, and that one's markers."""
+    own = _find(stored.name, _at_path(stored.name))
+    if own is None or not stored.is_like(own, _fields(own).split(", ")):
+        return {}
+    found: dict[bytes, Any] = {stored.uid: own}
+    for uid, names in stored.markers.items():
+        held = (getattr(own, name, getattr(sys.modules.get(own.__module__), name, None)) for name in names)
+        if len(markers := {each for each in held if type(each) is object}) != 1:
+            return {}
+        (found[uid],) = markers
     return found
 
 

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 
 from oarlock._codec.arrays import allocate
+from oarlock._codec.attributes import state_of
 from oarlock._codec.blocks import Progress
 from oarlock._codec.regions import Region
 from oarlock._codec.stored import Reader, Writer, class_name
@@ -114,8 +115,8 @@ def _is_generator(leaf: Any) -> bool:
     return class_name(type(leaf)).startswith(("numpy.random", "torch._C:Generator"))
 
 
-def _dtype_and_shape(leaf: Any) -> tuple[str, tuple[int, ...]]:
-    if not is_plain(leaf):
+def _dtype_and_shape(leaf: Any, of_format1: bool = False) -> tuple[str, tuple[int, ...]]:
+    if not is_plain(leaf, of_format1):
         return "", ()
     return str(leaf.dtype if is_tensor(leaf) else leaf.dtype.name).removeprefix("torch."), tuple(leaf.shape)
 
@@ -260,21 +261,33 @@ def with_copies(layout: Layout, parts: list[int]) -> list[int]:
 
 def check_format1(layout: Layout, value: Any, workers: int) -> None:
     """Its layout has no sample, and its save could not be asked for heads. Raises `ValueError`."""
-    sample = _sample(layout, ((name, *_dtype_and_shape(leaf)) for name, leaf in leaves_of(value)))
+    sample = _sample(
+        layout, ((name, *_dtype_and_shape(leaf, of_format1=True)) for name, leaf in leaves_of(value))
+    )
     new = _cuts_for(layout, workers)
     check_model(without_layers_in_step(sample, layout.cuts, new), new, checks_projections=False)
+
+
+def _refuse_attributes_of_a_slice(name: str, leaves: list[Any]) -> None:
+    """A subclass's attributes may be what gives its elements their meaning, as a scale does."""
+    states = [Likeness(state_of(each), bool) for each in leaves if not is_plain(each)]
+    if any(each.arrays or each.digest != states[0].digest for each in states):
+        raise ValueError(
+            f"the attributes of {called(name)} hold arrays, or differ by rank: restore it on as many workers"
+        )
 
 
 def join(layout: Layout, plan: Plan, *values: Any) -> Any:
     """The same from whole values, as parts of format 1 give. Raises `ValueError` unless they are slices."""
     splits = [layout.cuts[cut].split if cut >= 0 else _WHOLE for cut in layout.of_leaves]
-    slices = [Slices(list(leaves_of(value)), splits) for value in values]
+    slices = [Slices(list(leaves_of(value)), splits, of_format1=True) for value in values]
     for part, each in zip(plan[0], slices, strict=True):
         lengths = {at: array.shape[splits[at].axis] for at, array in each.arrays.items()}
         if lengths != {at: _size(layout.cuts[layout.of_leaves[at]].ranges[part]) for at in slices[0].arrays}:
             raise ValueError("the parts are not slices of the same arrays: restore them on as many workers")
-    for at, (name, _) in enumerate(leaves_of(values[0])):
+    for at, same in enumerate(zip(*map(leaves_of, values), strict=True)):
         if at in slices[0].arrays:
+            _refuse_attributes_of_a_slice(name := same[0][0], [leaf for _, leaf in same])
             places = [(part, len(layout.cuts[0].ranges)) for part in plan[0]]
             heads = (
                 _shared_heads(s.arrays[at], splits[at], p, bool) for s, p in zip(slices, places, strict=True)

@@ -60,7 +60,6 @@ class Fleet:
         self.others = [str(host) for host in listed if host not in own]
         random.Random().shuffle(self.others)  # The shared generator belongs to user code.
         self.identities = {host: each.agent or host for host, each in connectors.items()}
-        """Of those that have answered. The list may have one agent under several names."""
         self._names = {host: each.address for host, each in connectors.items() if not is_here(each.address)}
         """A host that restarts may keep its name and change its address."""
         if any(map(is_here, listed)) and (ip := _outward_ip(listed)):
@@ -69,9 +68,9 @@ class Fleet:
             self._outward = {}
         self.failed_at_s: dict[str, float] = earlier.failed_at_s if earlier else {}
 
-    @property
-    def count(self) -> int:
-        return len(self.own) + len(self.others) - len(self.identities) + len(set(self.identities.values()))
+    def count(self, identities: dict[str, str]) -> int:
+        """The list may have one agent under several names."""
+        return len(self.own) + len(self.others) - len(identities) + len(set(identities.values()))
 
     def lasting_names(self, hosts: Collection[str]) -> list[str]:
         """For a handle, which may go to a machine where loopback means another host.
@@ -116,6 +115,8 @@ class Placing:
         self._watchers: dict[str, Callable[[OarlockError], None]] = {}
         self._holders: dict[Part, dict[str, str]] = {}
         """By their identities."""
+        self._identities = fleet.identities.copy()
+        """Each save learns these anew, since a name may have led to the wrong host for a while."""
         self._released: set[str] = set()
         self._rounds: Generator[_Round, list[Held], Places] | None = None
         self._restarts = _RESTARTS
@@ -172,12 +173,12 @@ class Placing:
         candidates = {host: iter([self._home]) if self._home else fleet.candidates(host) for host in sources}
         draining: set[str] = set()
         while True:
-            if (count := 1 if self._home else fleet.count) < self._least_copies:
+            if (count := 1 if self._home else fleet.count(self._identities)) < self._least_copies:
                 raise Refused(
                     f"copies={self._least_copies} needs as many hosts, and this session has {count}, so "
                     "nothing was saved: list more hosts, or leave copies out"
                 )
-            wanted = 2 if self._home else min(self._terms.copies, fleet.count)
+            wanted = 2 if self._home else min(self._terms.copies, count)
             requests: list[tuple[str, Keep]] = []
             for source, parts in sources.items():
                 lacking = {part: wanted - len(self._holders[part]) for part in parts}
@@ -208,7 +209,7 @@ class Placing:
     def _note(self, host: str, parts: list[Part]) -> None:
         identity = self._callers[host].identity
         if not self._home:
-            self._fleet.identities[host] = identity
+            self._identities[host] = identity
         for part in parts:
             self._holders.setdefault(part, {}).setdefault(identity, host)
 

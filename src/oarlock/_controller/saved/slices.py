@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 from xxhash import xxh3_128
 
+from oarlock._codec.attributes import pickles_itself
 from oarlock._codec.blocks import Block, Progress
 from oarlock._codec.constants import is_simple
 from oarlock._codec.regions import Region, overlapping
@@ -25,6 +26,7 @@ from oarlock._controller.transfer.checkpoint_rules import Split
 from oarlock._protocol.shard_cache import chunk_bounds, chunk_count
 
 Named = tuple[str, Any]
+_PICKLING = "__reduce_ex__", "__getstate__", "__setstate__"
 _LEAVE_WHOLE = "or give axis a rule that leaves it whole"
 
 
@@ -44,18 +46,23 @@ def is_array(value: Any) -> bool:
     return isinstance(value, np.ndarray) or is_tensor(value)
 
 
-def is_plain(value: Any) -> bool:
-    """Whether its elements are all that there is to it, so that some of them are a part of it."""
+def is_plain(value: Any, of_format1: bool = False) -> bool:
+    """Whether its elements are all that there is to it, so that some of them are a part of it.
+
+    A save of format 1 could not refuse a tensor's subclass, so there one counts if it has no hidden state.
+    """
     if not is_tensor(value):
         return type(value) in (np.ndarray, np.memmap)
     torch, tensor = sys.modules["torch"], completed(value)
-    return type(tensor) in (torch.Tensor, torch.nn.Parameter) and is_dense(tensor)
+    kinds = torch.Tensor, torch.nn.Parameter
+    is_known = not pickles_itself(type(tensor), kinds, _PICKLING) if of_format1 else type(tensor) in kinds
+    return is_known and is_dense(tensor)
 
 
 class Slices:
     """Of a value with these leaves, and a split for each. Raises `ValueError`."""
 
-    def __init__(self, leaves: Sequence[Named], splits: Sequence[Split]) -> None:
+    def __init__(self, leaves: Sequence[Named], splits: Sequence[Split], of_format1: bool = False) -> None:
         self.arrays: dict[int, Any] = {}
         """By the place of the first leaf that has those elements."""
         self.numbers: dict[int, int] = {}
@@ -63,7 +70,7 @@ class Slices:
         firsts: dict[object, int] = {}
         for at, ((name, leaf), split) in enumerate(zip(leaves, splits, strict=True)):
             if split.axis is not None:
-                _refuse_unless_a_slice(name, leaf, split.axis)
+                _refuse_unless_a_slice(name, leaf, split.axis, of_format1)
             elif not (is_plain(leaf) and leaf.ndim):
                 continue
             array = as_plain_tensor(completed(leaf)) if is_tensor(leaf) else leaf
@@ -94,8 +101,8 @@ def _region_of(array: Any) -> Region:
     return Region(array.data_ptr(), size, tuple(array.shape), tuple(size * each for each in array.stride()))
 
 
-def _refuse_unless_a_slice(name: str, leaf: Any, axis: int) -> None:
-    if not is_plain(leaf):
+def _refuse_unless_a_slice(name: str, leaf: Any, axis: int, of_format1: bool) -> None:
+    if not is_plain(leaf, of_format1):
         what, remedy = f"a {type(leaf).__name__}", "Save its plain arrays in a dict"
         if is_tensor(leaf):
             what += " that is not plain, dense and on the CPU"

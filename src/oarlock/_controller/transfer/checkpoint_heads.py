@@ -11,7 +11,9 @@ _HEADS = "num_attention_heads", "num_heads", "n_heads", "n_head", "attention_hea
 _MAY_INTERLEAVE = re.compile(r"query_key_value|wqkv|experts\.gate_up_proj_(blocks|bias)")
 """If the type of model is unknown, `heads=` alone says that one of these is interleaved."""
 _INTERLEAVED = {
-    "qkv": re.compile(r"bloom|gpt_neox\w*|falcon|RefinedWeb\w*|persimmon|fuyu|internlm2|gpt_bigcode|codegen"),
+    "qkv": re.compile(
+        r"bloom|gpt_neox\w*|falcon|RefinedWeb\w*|persimmon|fuyu|internlm2|gpt_bigcode|codegen|minimax(_m1|_text_01)?"
+    ),
     "gate_up": re.compile("gpt_oss"),
 }
 """The types of model that keep each head's queries, key and value together, or each gate beside its value."""
@@ -88,8 +90,8 @@ def refuse_as_one(projection: Projection, sections: tuple[int, ...] = ()) -> Non
         )
         raise ValueError(
             "it fuses several tensors, and each rank needs its own part of each."
-            f" Use Split({projection.axis}, {options}), or only heads={projection.stored} if they are"
-            " interleaved or you mean to cut anywhere"
+            f" Use Split({projection.axis}, {options}) if the model's code lays them end to end. If it"
+            f" interleaves them, or you mean to cut anywhere, give only heads={projection.stored}"
         )
 
 
