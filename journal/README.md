@@ -605,6 +605,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A session's `recover()` ended another stream's long command](recover-ends-another-streams-long-command.md) | A stream that has had no message needs no meeting. |
 | [An expired save kept `recover()` refused](an-expired-save-kept-recover-refused.md) | A save is no stage. |
 | [A warm-up step inside a swap ended the generation](a-warm-up-step-ended-the-generation.md) | It now passes the clients that the swap keeps out. |
+| [A split step's refused call left a barrier behind](a-refused-stage-left-a-barrier.md) | It is now refused first. |
 | [Blocks inside one step shared their values](inner-steps-share-their-values.md) | Every block now has its own number. |
 | [A failed call's change landed in a later step](a-failed-calls-change-lands-in-a-step.md) | A new constant now always goes ahead of its call. |
 | [A swap that a step started in the background split it](a-steps-background-swap-splits-it.md) | A change is a step's own only if one thread or task opened both. |

@@ -86,6 +86,30 @@ def test_so_is_that_of_one_whose_next_call_would_queue_behind_a_coroutines_chang
     assert pipeline.answer_again() == 200
 
 
+def test_its_refused_call_puts_no_barrier_between_its_waiting_stage_and_the_revocation():
+    class Model:
+        weight = 1
+
+    async def change_and_sum():
+        Model.weight = 100
+        await session.aio.send(Model)
+        return await other.aio.call(oarlock.allreduce, 1)
+
+    async def run():
+        outside = contextvars.copy_context()
+        with pytest.raises(oarlock.Refused, match="whole step again"):
+            async with session.step():
+                session.on(0).send(lambda: oarlock.send(bytes(8 << 20), 1))
+                summed = await asyncio.create_task(change_and_sum(), context=outside)
+                await session.aio.on(1).call(lambda: oarlock.recv(0))
+        return summed
+
+    with oarlock.Session(2) as session:
+        session.send(Model)
+        other = session.stream()
+        assert asyncio.run(run()).get() == 2
+
+
 def test_only_the_first_call_of_a_step_may_bring_a_change(pipeline):
     with pipeline.stream.step():
         pipeline.first()

@@ -210,8 +210,9 @@ class Sequencer:
                 own
                 or (number := (post or numbering.post)(self.write, outer, detail, payload, noted, None)) < 0
             ):
+                is_call = commands.is_programs_call(kind, detail)
                 number = self._post_slowly(
-                    outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look, post
+                    outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look, post, is_call
                 )
             if kind <= CALL:
                 issuer.numbers.append(number)
@@ -352,6 +353,7 @@ class Sequencer:
         expiry_s: float,
         look: Look | None = None,
         post: Post | None = None,
+        is_call: bool = False,
     ) -> int:
         uses_classes = is_users and bool(noted or post)
         generation, exclusive, post = self._generation, self._exclusive, post or self.numbering.post
@@ -391,6 +393,9 @@ class Sequencer:
                     check()
                     if is_users and exclusive.keeps_caller_out():
                         continue
+                    if is_call and self._begun and not from_line.get():
+                        # Ahead of any barrier, which could wait for the stage that only a revocation frees.
+                        self.issuers.steps.refuse_if_split(exclusive.callers_change())
                     if uses_classes and exclusive.turn not in (None, self._stream):
                         if not needed_turn:
                             continue

@@ -71,7 +71,11 @@ class Steps(Turns):
                 "this thread or task has outlived the `step()` block that started it: wait for it inside "
                 "that block, start it outside, or have it open its own"
             )
-        for each in blocks:
+        self.refuse_if_split(change)
+        return blocks
+
+    def refuse_if_split(self, change: int) -> None:
+        for each in self._started_in():
             if each.split_by:
                 each.refuse_rest(each.split_by, "issue the whole step again, in a new block")
             if each.inherited_by not in (0, change):
@@ -80,7 +84,6 @@ class Steps(Turns):
                     "issue the whole step again, in a new block. Start that thread or task outside any step "
                     "or, if the change is the step's own, open `exclusive` where you opened the step",
                 )
-        return blocks
 
     def callers_number(self) -> int:
         """That of its block, or zero."""
