@@ -1,12 +1,22 @@
-# `busy` does not cover another stream's job
+# `busy` did not cover another stream's job
 
-**Found by** an independent check of clients' records against the promises, run by a model. It is open.
+**Found by** an independent check of clients' records against the promises, run by a model.
 
-**How it shows.** One stream keeps the GIL for 12 s inside `busy`. Another's step is waiting for a pool's job before a sum, and the generation ends with `WorkerStuck`.
+**How it showed.** One stream kept the GIL for 12 s inside `busy`. Another's step was waiting for a pool's job before a sum, and the generation ended with `WorkerStuck`.
 
-**Cause.** A stream is excused only if its own thread keeps waking to ask for the GIL. Here the job's thread does.
+**Cause.** A stream was excused only if its own thread kept waking to ask for the GIL. Here the job's thread did. Which thread a command waits for is known only to Python, which cannot run just then.
 
-**Why it was left.** Which thread a command waits for is known only to Python, which cannot run just then. Excusing the stream whenever any thread asks for the GIL would hide a real hang for all of `busy`,
-since the runtime's own threads always do. Each wait would have to publish its threads beforehand. That was not built.
+**Fix.** A command names its *helpers* in shared memory beforehand: the threads of each pool that it gives a job to or waits for, each thread that it joins, and likewise theirs.
+The relay counts their wake-ups with the stream's own. The list ends with the command.
 
-**Test.** `test_busy_covers_another_stream_whose_job_waits_for_the_gil`, an expected failure in tests/health/test_open_detection.py.
+**Rejected.**
+
+- Excusing a stream whenever any thread asks for the GIL, or any that the command has started. The runtime's own threads always do, and so does a progress bar's, which would hide a real hang for all of `busy`.
+- Having each job name its thread while it runs. The GIL changes hands just before a job begins and just after it ends, when nothing would be named.
+
+**Limits.** A wait through a queue names nobody, as with messages. Only the last 64 helpers are kept.
+A job that hangs beside its pool's other jobs is reported only once the GIL is free or the other stream's `busy` is over.
+
+**Tests.** The last two in tests/health/test_needed_work.py.
+
+**Cost.** A few microseconds for each `submit`, `result` and `join` in a worker, and 512 bytes for each stream.

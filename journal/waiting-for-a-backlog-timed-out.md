@@ -8,5 +8,6 @@
   Whoever is ahead has a timeout of its own, a second sooner, so a hang there is still reported, and against the right command.
 - **Rejected.** Counting any progress of a peer. The command timeout is what reports a `recv` whose sender gets other commands for ever.
 - **A regression,** found by an independent check of that fix, run by a model. The first version took the slowest member of the whole stream, so an endless loop of unrelated ranks put the timeout off for ever.
-- **Open.** Another such check issued three stages last to first. The credit does not pass from a peer that is in a later command, since that one's backlog may be later too. 0.5.0 fails there as well. Not attempted.
-- **Tests.** The first four in tests/health/test_command_timeout.py, and the expected failure `test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog` in tests/health/test_open_detection.py.
+- **Stages that were issued last to first,** by another such check, still timed out. Credit could not pass from a peer in a later command, whose backlog may be later too.
+  Each waiter now passes on *which* member it needs that is furthest behind, and each judges for itself whether that one's command is earlier than its own. It costs nothing.
+- **Tests.** The first four in tests/health/test_command_timeout.py, and `test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog` and the next in tests/health/test_needed_work.py.

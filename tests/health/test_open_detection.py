@@ -1,22 +1,16 @@
 """Faults that are still reported late, or where there is none."""
 
 import contextlib
-import ctypes
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 import oarlock
-from tests.health.test_command_timeout import pass_on, queue_steps
 from tests.health.test_hidden_links import a_sum, expect_a_link_error_in_time, hog, message
-from tests.health.test_others_commands import fill_the_queue
 from tests.health.test_simulation import PROMISE_S, each_seed
 from tests.host.test_containers import network
 from tests.support import sessions as rig
-from tests.support.processes import until
 from tests.support.proxy import proxied_session
 
 
@@ -59,59 +53,6 @@ def test_the_senders_own_fetches_hide_no_recv_that_will_never_be_answered():
             time.sleep(0.05)
         session.on(0).send(oarlock.send, "too late", 1)
     assert isinstance(session.ending, oarlock.WorkerStuck)
-
-
-@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="part of a command is no progress")
-def test_a_rank_that_others_wait_for_may_get_its_command_slowly():
-    with proxied_session(stall_timeout_s=2) as (session, proxy):
-        rig.works(session)
-        size = session.on(0).call(lambda: len(oarlock.recv(2))).fetch()
-        proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
-        session.on(2).send(oarlock.send, bytes(900_000), 0)
-        assert size.result() == 900_000
-
-
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.WorkerStuck, reason="a peer in a later command gives no credit"
-)
-def test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog():
-    with oarlock.Session(3, command_timeout_s=2) as session:
-        queue_steps(session.on(0), rig.PROMISE_S)
-        results = [session.on(rank).call(pass_on) for rank in (2, 1, 0)]
-        assert results[0].get() == "value"
-
-
-class HangsInAFetch:
-    def __reduce__(self):
-        time.sleep(600)
-
-
-@pytest.mark.long
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a rank in a command is blamed for that")
-def test_a_rank_that_hangs_in_a_fetch_is_stuck_once_the_queue_behind_it_is_full():
-    with (
-        pytest.raises(oarlock.WorkerStuck) as caught,
-        oarlock.Session(3, stall_timeout_s=2, command_timeout_s=rig.PROMISE_S) as session,
-    ):
-        (ref := session.on(0).call(HangsInAFetch)).fetch()
-        fill_the_queue(session.on([1, 2]))
-        ref.get()
-    assert "commands queued up behind it" in caught.value.cause
-
-
-def relay_a_threads_value():
-    if oarlock.rank() == 1:
-        return oarlock.send(oarlock.recv(0), 0)
-    (thread := threading.Timer(rig.PROMISE_S, oarlock.send, ["value", 1])).daemon = True
-    thread.start()
-    with oarlock.busy(60):
-        return oarlock.recv(1)
-
-
-@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="the commands wait for each other")
-def test_a_command_may_wait_for_its_own_thread_through_another_rank():
-    with oarlock.Session(2, stall_timeout_s=2) as session:
-        assert session.call(relay_a_threads_value).get() == "value"
 
 
 CROWDED = """
@@ -196,24 +137,3 @@ def test_many_streams_share_a_narrow_link():
     limit = "tbf rate 20mbit burst 256k latency 20ms"
     under = network("ip link add probe type veth", f"tc qdisc add dev probe root {limit}", "hash nsenter")
     assert rig.run(CONGESTED, limit, under=under, env=rig.environment(OARLOCK_PLAINTEXT="1")) == ""
-
-
-@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="only a stream's own thread is watched")
-def test_busy_covers_another_stream_whose_job_waits_for_the_gil(tmp_path):
-    def step():
-        with ThreadPoolExecutor() as pool:
-            job = pool.submit(until, (tmp_path / "held").exists)
-            (tmp_path / f"waiting{oarlock.rank()}").touch()
-            job.result()
-        oarlock.barrier()
-
-    def load():
-        until((tmp_path / "waiting1").exists)
-        time.sleep(1)
-        with oarlock.busy(60):
-            ctypes.PyDLL(None).system(f"touch {tmp_path}/held; sleep 12".encode())
-
-    with oarlock.Session(2) as session:
-        stepped = session.stream().call(step).fetch()
-        session.on(1).call(load).get()
-        stepped.result()

@@ -59,7 +59,7 @@ def test_stacks_arrive_whole_though_one_write_does_not_take_them(tmp_path):
         assert text.count("frame") == 2_000_000
 
 
-@pytest.mark.xfail(strict=False, raises=oarlock.HostLost, reason="its output's link waits for both")
+@pytest.mark.long
 def test_a_start_outlasts_a_relays_slow_dials_to_the_store(tmp_path):
     with rig.open_session(2, (1, 1), env=at_startup(tmp_path, SLOW_RELAYS.replace("2.8", "3.5"))) as session:
         rig.works(session)

@@ -50,6 +50,14 @@ def note_pool_exchange(thread: object) -> None:
         setattr(thread, _HAS_EXCHANGED, True)
 
 
+def pool_threads(result: object) -> list[int]:
+    """The ids of the threads on which a result depends. A pool of processes has two."""
+    if (pool := getattr(result, "_pool", None)) is None or type(result).__module__ != POOL_MODULE:
+        return []
+    workers = *pool._pool, pool._task_handler, pool._result_handler
+    return [each.ident or 0 for each in workers if isinstance(each, threading.Thread)]
+
+
 def pool_waiters(thread: object, awaited: Mapping[int, Any]) -> Iterator[int]:
     """The threads that wait for this one as part of its pool. `awaited` has what each thread waits for.
 

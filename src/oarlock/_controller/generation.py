@@ -174,7 +174,9 @@ class Generation:
             self._launch(node, reservation)
         with self._blaming(node):
             hello = Hello("output", self.spec.generation, node.first)
-            self._outputs[node.first] = reservation.connector.open(hello, self._bounded("starting"))
+            # Under TLS this waits for the relay, and so for both of that one's dials to the store.
+            watch = deadline(END_S, "starting", self.check)
+            self._outputs[node.first] = reservation.connector.open(hello, watch)
 
     def _launch(self, node: Node, reservation: Reservation) -> int:
         watch, generation = self._bounded("starting"), self.spec.generation

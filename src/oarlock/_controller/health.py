@@ -129,7 +129,7 @@ class ControllerHealth:
         self._clock = clock_of(self._words, _REPORTS)
         """Reports stand for heartbeats here. The monitor itself excuses a GIL that holds those up."""
         self._expectations: set[Expectation] = set()
-        self._blocked: dict[object, tuple[int, Callable[[], list[int]], int, bool]] = {}
+        self._blocked: dict[object, Callable[[], FullQueue]] = {}
         self._pushed_ns: dict[tuple[int, frozenset[int]], int] = {}
         self._renewal = self.expect(spec.store_lost("is frozen or cut off"))
         self._renewal.is_streamed = True
@@ -164,13 +164,14 @@ class ControllerHealth:
 
     @contextlib.contextmanager
     def blocked(
-        self, stream: int, ranks: Callable[[], list[int]], is_blocking: bool = True
+        self, stream: int, ranks: Callable[[], list[int]], is_blocking: bool = True, is_own: bool = True
     ) -> Iterator[None]:
         """For any thread, while it waits for room in a window. `ranks` gives those with full queues.
 
         Without `is_blocking`, it says only that they have a backlog of their own.
         """
-        self._blocked[key := object()] = stream, ranks, now_ns(), is_blocking
+        since_ns = now_ns()
+        self._blocked[key := object()] = lambda: FullQueue(stream, ranks(), since_ns, is_blocking, is_own)
         try:
             yield
         finally:
@@ -266,10 +267,7 @@ class ControllerHealth:
             links.append((cause, int(request.owed_since(*self._clock()) * 1e9)))
             start, end = self.store_requests.proven()
             proven.append((cause, int(start * 1e9), int(end * 1e9)))
-        queues = [
-            FullQueue(stream, ranks(), since_ns, is_blocking)
-            for stream, ranks, since_ns, is_blocking in list(self._blocked.values())
-        ]
+        queues = [describe() for describe in list(self._blocked.values())]
         dials = [(rank, each.since_ns) for each in running if each.is_dial for rank in each.ranks]
         oldest, longest = (
             min(links, key=lambda link: link[1]),

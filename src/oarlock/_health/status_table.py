@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import enum
 import os
+from array import array
 from typing import Any
 
 import msgspec
@@ -61,7 +62,8 @@ PUSH_IS_STARVED = 48
 """Of the process: `WorkerReport.starves_a_push`."""
 SCRIPT_HAS_ENDED = 49
 """Of a script: `StreamReport.script_has_ended`."""
-_PAIRS = 56
+ARRIVING_NS, _HELPED_COMMAND = 50, 51
+_HELPERS, _PAIRS = 56, 120
 
 _HEAD_BYTES, _CAUSE_BYTES = 256, 1 << 16
 _CAUSE, _SUSPECT, _WAITS = decoder_for(Cause), decoder_for(Cause | None), decoder_for(list[Wait])
@@ -97,6 +99,7 @@ class Row:
     def __init__(self, rank: int, stream: int, memory: memoryview, size: int) -> None:
         self.rank, self.stream = rank, stream
         self.words = memory.cast("q")
+        self._helpers = self.words[_HELPERS:_PAIRS]
         self.pairs_entered = self.words[_PAIRS : _PAIRS + size]
         self.pairs_entered_in = self.words[_PAIRS + size : _PAIRS + 2 * size]
         self.sent = self.words[_PAIRS + 2 * size : _PAIRS + 3 * size]
@@ -124,6 +127,16 @@ class Row:
         while waits and not _write_note(self._note, waits):
             waits = waits[:-1]
         self.words[WAITING] = bool(waits)
+
+    def show_helpers(self, command: int, threads: list[int]) -> None:
+        """The kernel's ids of the threads that `command` may be waiting for. The last 64 are kept."""
+        kept = threads[-len(self._helpers) :]
+        self._helpers[:] = memoryview(array("q", kept + [0] * (len(self._helpers) - len(kept))))
+        self.words[_HELPED_COMMAND] = command
+
+    def threads_of(self, command: int) -> list[int]:
+        helpers = self._helpers.tolist() if self.words[_HELPED_COMMAND] == command else []
+        return [self.words[THREAD], *filter(None, helpers)]
 
     def show_store_silence(self, silence: Silence | None) -> None:
         words = self.words
@@ -196,6 +209,7 @@ class Row:
             served_ns=self.served_ns.tolist() if has_aside else [],
             unwritten_ns=self.unwritten_ns.tolist() if words[HAS_SENT] else [],
             aside_collective_ns=words[ASIDE_COLLECTIVE_NS],
+            arriving_ns=words[ARRIVING_NS],
         )
 
 
@@ -221,7 +235,7 @@ class StatusTable:
     """Maps the table of `node` from `fd`, which stays the caller's. `size` is the session's."""
 
     def __init__(self, fd: int, node: Node, size: int) -> None:
-        self._row_bytes = 8192 + -(-98 * size // 128) * 128
+        self._row_bytes = 8704 + -(-98 * size // 128) * 128
         flows_at, flows_bytes = _HEAD_BYTES + 2 * _CAUSE_BYTES, _FLOW_BYTES * (size - node.count + 1)
         rows_at = flows_at + node.count * flows_bytes
         total_bytes = rows_at + MAX_STREAMS * node.count * self._row_bytes
@@ -273,7 +287,8 @@ class StatusTable:
                 report.streams[:] = [msgspec.structs.replace(each, waits=[]) for each in report.streams]
             if report.holds_gil and any(each.busy for each in report.streams):
                 for each in report.streams:
-                    each.sleeps = count_sleeps(row.words[PID], self.row(row.rank, each.stream).words[THREAD])
+                    threads = self.row(row.rank, each.stream).threads_of(each.done + 1)
+                    each.sleeps = sum(count_sleeps(row.words[PID], thread) for thread in threads)
             if row.words[RUNS_ALONE] and used > 1:
                 report.streams[:] = _as_one_command(report.streams)
             reports.append(report)

@@ -20,6 +20,7 @@ from typing import NoReturn, TypeAlias
 
 from msgspec.structs import replace
 
+from oarlock._compat.asyncio_futures import thread_with_id
 from oarlock._compat.threads import is_daemon
 from oarlock._health.ledger import Entry, Ledger
 from oarlock._health.misses import Misses
@@ -110,6 +111,8 @@ class StreamHealth:
         """By thread."""
         self._busy_until_ns: list[int] = []
         self._holds_up_from_ns = 0
+        self._helpers: tuple[int, dict[int, int]] = 0, {}
+        """A command, and the threads that it may be waiting for, with their ids in the kernel."""
         if stream and streams[0].spans is not None:
             self.spans = deque(maxlen=MAX_SPANS)
         streams[stream] = self
@@ -164,6 +167,19 @@ class StreamHealth:
         thread = threading.get_ident()
         streams = list(self._streams.values()) if self.is_original else []
         return next((health for health in streams if health._thread == thread), None)
+
+    def note_helpers(self, threads: Sequence[int]) -> None:
+        """The caller may wait for `threads`. So may the command that it runs or helps, on any stream."""
+        caller = threading.get_ident()
+        for health in list(self._streams.values()):
+            command, (noted_in, known) = health.command, health._helpers
+            known = known if noted_in == command else {}
+            if (caller == health._thread or caller in known) and threads - known.keys() and self.is_original:
+                found = filter(None, map(thread_with_id, threads))
+                alive = {each: native for each, native in known.items() if thread_with_id(each)}
+                known = alive | {each.ident or 0: each.native_id or 0 for each in found}
+                health._helpers = command, known
+                health.row.show_helpers(command, list(known.values()))
 
     def has_other_callers(self) -> bool:
         """Whether another of this worker's streams has ever called a function of the program's."""
@@ -297,6 +313,8 @@ class StreamHealth:
         looked_ns, polled_ns = now_ns() & _COARSE, wait.polled_ns & _COARSE
         aside = wait.aside and not self.words[IDLE]
         wait = replace(wait, since_ns=since_ns, looked_ns=looked_ns, polled_ns=polled_ns, aside=aside)
+        if self._busy_until_ns and thread == self._thread and wait.peers and not wait.entered:
+            wait = replace(wait, has_jobs=self.worker.has_jobs())
         if self._waits.get(thread) != wait:
             self._waits[thread] = wait
             self._show_waits()

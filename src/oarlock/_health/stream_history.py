@@ -43,14 +43,16 @@ class StreamHistory:
         self.aside_moved_at = self._aside_collective_at = -math.inf
         """When anything last moved that the running command does not wait for, and when a collective did."""
         self.pushed_at = -math.inf
-        """When a value last moved for a coming command, while it had none to run."""
+        """When a coming command, or a value for it, last moved while it had none to run."""
         self.backlog_moved_at = -math.inf
         """When earlier commands last moved, of another member or another stream, while its own waited."""
+        self.slowest_needed = rank
+        """Of itself and the members that it waits for, directly or not, the one that is furthest behind."""
         self.holds_gil = self.starves_a_push = False
         self.lacked_gil_at = -math.inf
         """When either was last so, with an interpreter that may yet go on."""
         self.is_behind_busy = False
-        """Whether its thread waits for the GIL, while another stream of its worker is in `busy`."""
+        """Whether it or a helper waits for the GIL, while another stream of its worker is in `busy`."""
         self.held_since = math.inf
         """Since when its waits have been unable to end: the GIL is taken, or a waiting thread is stuck."""
         self.seen_held_at = -math.inf
@@ -102,6 +104,8 @@ class StreamHistory:
             self.aside_moved_at = max(self.aside_moved_at, clock.to_monitor(max(report.served_ns, default=0)))
         if report.written_bytes != old.written_bytes:
             self._wrote_after = before
+        if report.arriving_ns > report.moved_ns and report.done < self._given:
+            self.pushed_at = max(self.pushed_at, clock.to_monitor(report.arriving_ns))
         busy_ns = report.excused_ns
         if report.moved_ns == old.moved_ns:
             busy_ns -= old.excused_ns
@@ -141,6 +145,13 @@ class StreamHistory:
     @property
     def is_held(self) -> bool:
         return self.held_since < math.inf
+
+    @property
+    def may_work_in_busy(self) -> bool:
+        """Whether `busy` covers work that goes on during its waits: a native call, or its command's jobs."""
+        if self.is_held:
+            return self.report.busy or self.is_behind_busy
+        return self.report.busy and any(wait.has_jobs for wait, _ in self.waits)
 
     def has_polled_since(self, moment: float) -> bool:
         """Whether it waits, and each of its waits has found nothing on its links after then."""

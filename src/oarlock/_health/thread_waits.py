@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeAlias
 
@@ -22,6 +22,7 @@ from oarlock._compat.multiprocessing_pools import (
     POOL_WAITS,
     name_running_jobs,
     note_pool_exchange,
+    pool_threads,
     pool_waiters,
 )
 from oarlock._compat.threads import threads_of, waits_for_a_thread
@@ -61,15 +62,21 @@ _jobs = weakref.WeakValueDictionary[int, Future[Any]]()
 _backlogs = weakref.WeakValueDictionary[int, _Backlog]()
 """By the id of each of its pool's threads."""
 _have_exchanged = weakref.WeakSet[Future[Any]]()
-_HAS_A_THREAD = "_oarlock_has_a_thread"
+_HAS_A_THREAD, _POOLS_THREADS = "_oarlock_has_a_thread", "_oarlock_pools_threads"
+_note_helpers: Callable[[Sequence[int]], object] = len
 
 
 def on_helper_thread() -> bool:
     return threading.current_thread().name == HELPER_NAME
 
 
-def track_waits() -> None:
-    """Call it once in a worker. Python has no hook for this, so it wraps the methods."""
+def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
+    """Call it once in a worker. Python has no hook for this, so it wraps the methods.
+
+    `note_helpers` gets the threads that its caller may wait for, since nobody can ask under a held GIL.
+    """
+    global _note_helpers
+    _note_helpers = note_helpers
     from concurrent.futures import ThreadPoolExecutor  # This fails once a main thread has returned.
 
     _track(threading.Thread, "join", lambda thread: thread.ident)
@@ -87,6 +94,8 @@ def track_waits() -> None:
         _backlogs.update(dict.fromkeys(threads := threads_of(pool), backlog))
         backlog.jobs[job] = None
         vars(job)[_HAS_A_THREAD] = len(backlog.jobs) <= len(threads)
+        vars(job)[_POOLS_THREADS] = threads
+        note_helpers(threads)
         job.add_done_callback(backlog.forget)
         return job
 
@@ -122,12 +131,17 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
     def wait(self: Any, timeout: float | None = None) -> Any:
         try:
             _awaited[threading.get_ident()] = node_of(self)
+            _note_helpers(_threads_behind(node_of(self)))
             return original(self, timeout)
         finally:
             _awaited.pop(threading.get_ident(), None)
             del self  # Or a job's error would refer to itself, through this frame.
 
     setattr(cls, name, wait)
+
+
+def _threads_behind(node: _Node) -> Sequence[int]:
+    return [node] if isinstance(node, int) else getattr(node, _POOLS_THREADS, None) or pool_threads(node)
 
 
 @contextlib.contextmanager

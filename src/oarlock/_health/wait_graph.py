@@ -231,7 +231,7 @@ class WaitGraph:
     ) -> None:
         """Members with a backlog, from when others first ran out of work or got far ahead."""
         for vertex in (member for member in members if member.rank in queue.ranks):
-            if queue.is_blocking and vertex.report.idle:  # Its only command may still be arriving.
+            if (queue.is_blocking and vertex.report.idle) or (not queue.is_own and vertex.waits):
                 continue
             command = vertex.report.done + 1
             if vertex.outrun[0] != command:
@@ -239,7 +239,9 @@ class WaitGraph:
                 if not (moved := [m.moved_at for m in ahead]):
                     continue
                 vertex.outrun = command, min(moved)
-            _await(awaited, vertex, max(since, vertex.outrun[1]), "commands queued up behind it")
+            # One that only passes over commands owes no more than that, and only while it can run Python.
+            passed_at = -math.inf if queue.is_own else max(vertex.moved_at, vertex.lacked_gil_at)
+            _await(awaited, vertex, max(since, vertex.outrun[1], passed_at), "commands queued up behind it")
 
     def _stalls(self, awaited: _Awaited) -> Iterator[Obligation]:
         spec = self._spec
@@ -263,6 +265,7 @@ class WaitGraph:
             issued = max(self._issued(stream), *(member.report.done for member in members))
             done = [member.report.done for member in members]
             for vertex in members:
+                vertex.slowest_needed = vertex.rank
                 for wait, _ in vertex.waits:
                     if not wait.aside:
                         self._follow_backlogs(vertex, wait, done)
@@ -281,8 +284,10 @@ class WaitGraph:
         members, own = self.streams[vertex.stream], done[vertex.rank]
         ahead = [self.streams[stream][vertex.rank] for stream in wait.streams]
         needed = (wait.group or range(len(members))) if wait.entered else wait.peers
-        if needed and done[slowest := min(needed, key=done.__getitem__)] < own:
-            ahead.append(members[slowest])
+        through_peers = (members[rank].slowest_needed for rank in wait.peers)
+        vertex.slowest_needed = min([vertex.slowest_needed, *needed, *through_peers], key=done.__getitem__)
+        if done[vertex.slowest_needed] < own:
+            ahead.append(members[vertex.slowest_needed])
         beside = [members[rank] for rank in wait.peers if done[rank] <= own]
         moved = [each.worked_at for each in ahead] + [each.backlog_moved_at for each in ahead + beside]
         vertex.backlog_moved_at = max([vertex.backlog_moved_at, *moved])
@@ -322,9 +327,7 @@ class WaitGraph:
             waiting[waiter] = min(wait.since_ns, waiting.get(waiter, wait.since_ns))
         for vertex in vertices:
             for waiter in (vertex, vertex.threads) if vertex.threads in waiting else (vertex,):
-                if waiter not in waiting or (
-                    vertex.is_held and (vertex.report.busy or vertex.is_behind_busy)
-                ):
+                if waiter not in waiting or vertex.may_work_in_busy:
                     waiter.hopeful_at = vertex.heard_at
                 else:
                     began = vertex.clock.to_monitor(waiting[waiter])

@@ -52,6 +52,8 @@ class WorkerHealth:
         self.link_meter, self.bulk = LinkMeter(now_s()), BulkWork(table, rank)
         self.pushes_in_hand: dict[object, float] = {}
         """For each push that does not wait for its link: since when this worker has not answered it."""
+        self.has_jobs: Callable[[], bool] = bool
+        """Whether the caller's command has threads or jobs that have not finished."""
         self.on_end: Callable[[], object] = lambda: None
         """Called on a thread of its own, which has nothing else to do by then."""
 

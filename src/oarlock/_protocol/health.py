@@ -87,6 +87,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """In a collective: only a script's daemon thread needs it, so the script may end without it."""
     is_admitted: bool = False
     """In a dial: the agent has answered, and the worker's own handshake is awaited, which needs its GIL."""
+    has_jobs: bool = False
+    """In a send or a receive inside `busy`: its command has threads or jobs that have not finished."""
 
 
 class StreamReport(Struct, array_like=True):
@@ -137,7 +139,9 @@ class StreamReport(Struct, array_like=True):
     unwritten_ns: list[int] = []
     """Like `sent`: zero if all of those have been written, and otherwise the writer's `polled_ns`, or one."""
     sleeps: int = 0
-    """How often its thread has slept. Counted only while the GIL is held and some stream is in `busy`."""
+    """Of its thread and its helpers. Counted only while the GIL is held and some stream is in `busy`."""
+    arriving_ns: int = 0
+    """When bytes last came for it that made no whole command."""
 
     @property
     def command(self) -> int:
@@ -224,6 +228,8 @@ class FullQueue(Struct, array_like=True):
     ranks: list[int]
     since_ns: int
     is_blocking: bool = False
+    is_own: bool = True
+    """False if `ranks` may have nothing in it to run, or to send back."""
 
 
 class Push(Struct, array_like=True):

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 from functools import partial
 
-from oarlock._health.status_table import CORES, STREAMS
+from oarlock._health.status_table import ARRIVING_NS, CORES, FED_NS, STREAMS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
@@ -47,8 +47,11 @@ class ChannelSource:
         """
         sleep_s = slice_ns() / 1e9
         while not self._stream.rest(sleep_s):
-            self._health.check()
+            self._look_around()
             sleep_s = min(2 * sleep_s, PING_S)
+
+    def _look_around(self) -> None:
+        self._health.check()
 
 
 class RingSource(ChannelSource):
@@ -78,6 +81,11 @@ class RingSource(ChannelSource):
         poll_ns = _RELAYED_POLL_NS if self._is_relayed else _CROWDED_POLL_NS if is_crowded else _POLL_NS
         if not wait(False, spin_ns, poll_ns, 0):
             super().wait(False)
+
+    def _look_around(self) -> None:
+        """Unlike a pipe, a ring does not wake its reader for part of a command."""
+        super()._look_around()
+        self._health.words[ARRIVING_NS] = self._head[FED_NS + self._health.stream]
 
     def _streams(self) -> int:
         return (self._process_words[STREAMS] | 1).bit_count()

@@ -17,6 +17,7 @@ from oarlock._collectives import context
 from oarlock._collectives.permits import is_inherited, live_jobs
 from oarlock._compat.imports import when_imported
 from oarlock._compat.multiprocessing_pools import POOL_MODULE
+from oarlock._compat.threads import CheckedThread
 from oarlock._native import current_permit
 from oarlock._worker import late_work
 
@@ -33,6 +34,7 @@ def pass_streams_on() -> None:
     @functools.wraps(original_start)
     def start(thread: threading.Thread) -> None:
         run = _Job(thread.run, is_needed=not thread.daemon, is_thread=True)
+        run.is_programs = not isinstance(thread, CheckedThread)
 
         def bind_and_run() -> None:
             vars(thread).pop("run", None)  # Or the thread would refer to itself.
@@ -50,8 +52,16 @@ def pass_streams_on() -> None:
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
 
 
+def has_jobs() -> bool:
+    """Whether the caller's command has started threads or jobs that have not finished."""
+    permit, jobs = current_permit.get(None), filter(None, [each() for each in live_jobs.valuerefs()])
+    return any(job.permit is permit and job.is_programs for job in jobs)
+
+
 class _Job:
     """Its thread keeps its permit afterwards, for the callbacks of its future."""
+
+    is_programs = True
 
     def __init__(
         self, function: Callable[..., Any], is_needed: bool = False, is_thread: bool = False

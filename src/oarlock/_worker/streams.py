@@ -28,7 +28,7 @@ from oarlock._worker.command_source import ChannelSource, RingSource
 from oarlock._worker.executor import Executor
 from oarlock._worker.receiver import Receiver
 from oarlock._worker.replies import Replier
-from oarlock._worker.stream_threads import pass_streams_on
+from oarlock._worker.stream_threads import has_jobs, pass_streams_on
 from oarlock.errors import ChannelError, SessionClosed, SessionEnded
 
 _SWITCH_INTERVAL_S = 0.0002
@@ -59,7 +59,8 @@ class Streams:
     def run(self) -> None:
         """Runs stream 0 on this thread. Raises `SessionEnded`, or `ChannelError` if its channel fails."""
         _choose_home(self._health)
-        track_waits()
+        track_waits(self._health.note_helpers)
+        self._health.worker.has_jobs = has_jobs
         pass_streams_on()
         route_handlers(run_or_hold)
         self._first.run()

@@ -482,9 +482,9 @@ class Sequencer:
             generation.results.add(request)
         self._links.flush()
         with (
-            generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks, 1)),
+            generation.health.blocked(self._stream, lambda: self._short_of(number, ranks), is_own=False),
             generation.health.blocked(
-                self._stream, lambda: self._backed_up(number, ranks, 2), is_blocking=False
+                self._stream, lambda: self._backed_up(number, ranks, 1), is_blocking=False
             ),
         ):
             try:
@@ -499,10 +499,16 @@ class Sequencer:
         self.sets.held_up = self.number + 1
         return True
 
+    def _short_of(self, number: int, ranks: Ranks) -> list[int]:
+        done = self._generation.results.done[self._stream]
+        return [rank for rank in ranks.order if done[rank] < number]
+
     def _backed_up(self, number: int, ranks: Ranks, place: int) -> list[int]:
         """Those short of a command that have work of their own at or after `place`. 1 is the next."""
         done, latest = self._generation.results.done[self._stream], self.sets.latest()
-        return [rank for rank in ranks.order if done[rank] < number and latest[rank] >= done[rank] + place]
+        if place == 1:
+            latest = list(map(max, latest, self.sets.fetched))
+        return [rank for rank in self._short_of(number, ranks) if latest[rank] >= done[rank] + place]
 
     def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
         told = list(self.told)  # First, or an error could be told as seen before it is told at all.
