@@ -1,6 +1,6 @@
 # A first message needs its receiver's interpreter
 
-**Found by** reading, and shown by an independent check of the manual's caveats, run by a model. Part of it is open.
+**Found by** reading, and shown by an independent check of the manual's caveats, run by a model.
 
 **Cause.** Under TLS, a worker shakes hands for each new link on a Python thread.
 
@@ -8,7 +8,19 @@
 The sender now asks the store, while it waits, whether that script has ended. If so its message goes to a link that nobody reads, as it would without TLS. Having the worker finish its handshakes first would still race with the relay.
 It costs a request to the store for each slice of such a wait, in scripts only.
 
-**A receiver that keeps its GIL.** A small first `send` took 11 s, with no error. That is open. The handshake would have to move to native code, together with taking the socket from the relay,
-and it relies on the GIL to keep a fork from inheriting OpenSSL's locks.
+**A receiver that keeps its GIL.** A small first `send` took 11 s, with no error. The sender now gives the handshake up after a second, and sends that message in hellos, which the agent takes with no help from the worker.
+The next message tries the link again. All go through one queue on the receiver's host, so none overtakes. That carries up to 1 MiB, as a link's buffer would.
 
-**Tests.** The two on a first message, in tests/io/test_tls_slow_peers.py. The second is an expected failure.
+**A receiver that hangs with its GIL.** The monitor excused such a dial for all of the hold, so a first sum with a hung member was left to `command_timeout_s`. A dial for a collective, or for a message
+that no buffer would take, is now a wait for that worker while it holds its GIL. So it is judged as it is without TLS.
+
+**Rejected.**
+
+- A handshake in native code. It would have to take the socket from the relay too, and the GIL is what keeps a fork from inheriting OpenSSL's locks.
+- Buffering in the sender. Its own next hold would then keep the value from a receiver that waits, and get a sound link blamed.
+- Keeping the first connection. Its bytes could then overtake hellos that were still in the relay's queue.
+- Showing every dial as a wait for its peer. Two members that open a slow link would look like a cycle.
+
+**Tests.** The two on a first message in tests/io/test_tls_slow_peers.py, and test_tls_held_receivers.py.
+
+**Cost.** While the GIL stays held, each such message takes a second, and a connection for each 32 KiB. Open links cost nothing more.

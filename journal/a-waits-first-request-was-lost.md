@@ -19,7 +19,10 @@ The second version still missed such a key in one test run of twelve, when the s
 That can only turn a `TimeoutError` into `Refused`.
 
 **What remains.** If the first request was slow but not lost, a key is still missed if it came and went within the time that the second takes to arrive.
-Adding the round trip to the age would refuse every program that deletes a key and then waits for it.
+Adding the first round trip to the age was tried. One rank deleted a key, and after a barrier another waited for it, which must time out. 477 of 1,000 such waits were refused.
+
+No version can close it. The caller's thread may lose its core as it enters `wait`, before it has read any clock, and the key may come and go meanwhile. Nothing then differs from a call that began later.
+So a wait takes effect at some moment during the call, as every other request does.
 
 **Tests.** `test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_come`, and for the rest an expected failure in tests/store/test_open_store.py.
 

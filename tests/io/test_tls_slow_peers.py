@@ -95,7 +95,6 @@ def test_a_systems_limit_on_versions_of_tls_does_not_apply(tmp_path):
     rig.run(source, env=rig.environment(OPENSSL_CONF=settings))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the receiver's handshake needs its GIL")
 def test_a_first_message_does_not_wait_for_its_receivers_gil(tmp_path):
     def stage():
         if oarlock.rank():

@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import copy
 import ipaddress
+import math
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -15,14 +16,16 @@ from functools import partial
 
 import numpy as np
 
+from oarlock._collectives import detour
 from oarlock._collectives.ring_transport import RingTransport, ring_pair
 from oarlock._collectives.socket_transport import SocketTransport
 from oarlock._health.status_table import HAS_LINKS, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
+from oarlock._health.thread_waits import on_helper_thread
 from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socket_pair
 from oarlock._io.chunks import narrow
 from oarlock._io.fd_passing import FdSocket
-from oarlock._io.handshake import Hello, dial, split_address
+from oarlock._io.handshake import Hello, OwnerIsAway, dial, split_address
 from oarlock._os.tcp_info import quiet_ns, tcp_info
 from oarlock._protocol.health import Wait
 from oarlock._protocol.spec import Spec
@@ -30,9 +33,11 @@ from oarlock._protocol.timing import now_ns
 from oarlock.errors import ChannelError, Refused
 
 _COLLECTIVES, _MESSAGES, _LISTENS, _ALERT = "collectives", "messages", "listens", "alert"
+_DETOUR = "detour"
 _NEAR_US, _KERNEL_TICKS_NS = 64, 50_000_000
 ENDED_KEY = "oarlock.run/ended/{}"
 """In the store, once that rank's script has ended."""
+_Transport = SocketTransport | RingTransport
 _MakePair = Callable[[], tuple[ByteStream, ByteStream]]
 
 
@@ -62,6 +67,9 @@ class Partners:
     """Those that it has told that it listens."""
     alerts: dict[int, int] = field(default_factory=dict)
     """By peer, a command that has failed there."""
+    detoured_bytes: dict[int, int] = field(default_factory=dict)
+    """By peer, what it has been sent before its link opened."""
+    detours: dict[int, detour.DetourIn] = field(default_factory=dict)
     on_change: Callable[[], object] = bool
 
 
@@ -87,7 +95,8 @@ class Links:
         return self._partners.setdefault(self._health.stream, Partners())
 
     def accept(self, hello: Hello, connection: ByteStream) -> None:
-        rank, stream, purpose, *command = hello.body.decode().split()
+        words, _, piece = hello.body.partition(b"\n")
+        rank, stream, purpose, *command = words.decode().split()
         peer, partners = int(rank), self._partners.setdefault(int(stream), Partners())
         if purpose == _LISTENS:
             connection.close()
@@ -95,6 +104,13 @@ class Links:
         elif purpose == _ALERT:
             connection.close()
             partners.alerts[peer] = max(partners.alerts.get(peer, 0), int(command[0]))
+        elif purpose == _DETOUR:
+            connection.close()
+            with self._arrived:
+                partners.detours[peer] = partners.detours.get(peer) or detour.DetourIn()
+                partners.detours[peer].pieces.append(piece)
+                self._arrived.notify_all()
+            partners.senders.add(peer)
         else:
             self._measure(peer, connection)
             with self._arrived:
@@ -118,8 +134,8 @@ class Links:
     def alert(self, peer: int, failed_command: int) -> None:
         self._tell(peer, f"{_ALERT} {failed_command}")
 
-    def _tell(self, peer: int, words: str) -> None:
-        self._dial(peer, words, socket_pair, closes=True).close()
+    def _tell(self, peer: int, words: str, piece: bytes = b"") -> None:
+        self._dial(peer, words, socket_pair, piece=piece).close()
         self._health.stop_waiting()
 
     def for_collectives(self, peer: int, watch: Watch) -> ByteStream:
@@ -128,67 +144,92 @@ class Links:
             self._dialled.append(connection := self._dial(peer, _COLLECTIVES, socket_pair))
             self._measure(peer, connection)
         else:
-            connection = self._await(peer, _COLLECTIVES, watch)
+            key = peer, self._health.stream, _COLLECTIVES
+            connection = self._await(partial(self._accepted.get, key), watch)
         narrow(connection, buffers=False)
         self._health.moved()
         return connection
 
-    def outbound(self, peer: int) -> SocketTransport | RingTransport:
-        """For messages to `peer`. Call it once."""
+    def outbound(self, peer: int, size_bytes: int, moved: Callable[[], None]) -> tuple[_Transport, bool]:
+        """For a message of that size to `peer`. Also says whether it is for all later ones."""
+
+        def carry(piece: bytes) -> None:
+            self._tell(peer, _DETOUR, piece)
+            moved()
+
+        detoured = self.partners().detoured_bytes
+        detoured[peer] = detoured.get(peer, 0) + max(size_bytes, detour.PIECE_BYTES)
+        patience_s = detour.PATIENCE_S if detoured[peer] <= detour.ROOM_BYTES else math.inf
         try:
-            connection = self._dial(peer, _MESSAGES, ring_pair)
+            connection = self._dial(peer, _MESSAGES, ring_pair, patience_s=patience_s)
             self._measure(peer, connection)
+        except OwnerIsAway:
+            self._health.stop_waiting()
+            return SocketTransport(detour.DetourOut(carry)), False
         except _ScriptHasEnded:  # A small message needs no receiver, so it gets a link that nobody reads.
             connection, unread = socket_pair()
             self._unread.append(unread)
         self._health.moved()
-        return connection if isinstance(connection, RingTransport) else SocketTransport(connection)
+        return connection if isinstance(connection, RingTransport) else SocketTransport(connection), True
 
-    def inbound(self, peer: int, watch: Watch) -> SocketTransport | RingTransport:
-        """The other end of `peer`'s `outbound`. Call it once."""
+    def arrived_from(self, peer: int) -> ByteStream | None:
+        """Where its next message is. The link is looked up first, since it arrives after any detour."""
+        link = self._accepted.get((peer, self._health.stream, _MESSAGES))
+        return way if (way := self.partners().detours.get(peer)) and way.rest(0) else link
+
+    def inbound(self, peer: int, watch: Watch) -> tuple[_Transport, bool]:
+        """The other end of `peer`'s `outbound`."""
 
         def listen_and_watch() -> None:
             self.listen_to(peer)
             watch()
 
         is_script = self._health.words[RUNS_ALONE]  # Its failure ends the generation.
-        connection = self._await(peer, _MESSAGES, watch if is_script else listen_and_watch)
+        connection = self._await(partial(self.arrived_from, peer), watch if is_script else listen_and_watch)
         if self._health.spec.transport != "auto" or peer not in self._neighbours:
-            return SocketTransport(connection)
+            return SocketTransport(connection), not isinstance(connection, detour.DetourIn)
         with contextlib.closing(connection):
-            return RingTransport(connection.read_fd)
+            return RingTransport(connection.read_fd), True
 
-    def _dial(self, peer: int, purpose: str, make_pair: _MakePair, *, closes: bool = False) -> ByteStream:
-        """The peer need not be ready for it. `make_pair` is for a peer that shares memory."""
+    def _dial(
+        self,
+        peer: int,
+        purpose: str,
+        make_pair: _MakePair,
+        *,
+        piece: bytes | None = None,
+        patience_s: float = math.inf,
+    ) -> ByteStream:
+        """`make_pair` is for a peer that shares memory. Nothing follows a `piece`."""
         health, spec = self._health, self._health.spec
-        hello = Hello(
-            "link", spec.generation, peer, f"{health.rank} {health.stream} {purpose}".encode(), closes
-        )
+        body = f"{health.rank} {health.stream} {purpose}\n".encode() + (piece or b"")
+        hello = Hello("link", spec.generation, peer, body, closes=piece is not None)
         # The monitor times this wait. If it were not shown, peers would blame this worker for it.
         wait = partial(Wait, health.command, "a connection", dialing=peer)
-        watch, owners_wait = partial(health.stall, wait()), wait(is_admitted=True)
+        watch = partial(health.stall, wait())
+        # A helper's send holds nobody up until a thread waits for it, and that one shows its own wait.
+        blocks = patience_s == math.inf and not (purpose == _MESSAGES and on_helper_thread())
 
         def owners_watch() -> None:
             if purpose == _MESSAGES and self.has_ended(peer):
                 raise _ScriptHasEnded
-            health.stall(owners_wait)
+            health.stall(wait(is_admitted=True, needs_owner=blocks and not health.is_aside()))
 
         try:
             if spec.transport != "tcp" and (neighbour := self._neighbours.get(peer)):
                 return neighbour.dial(hello, pipe_pair if spec.transport == "pipe" else make_pair, watch)
-            return dial(spec.node_of(peer).address, self._secret, hello, watch, owners_watch)[0]
+            return dial(spec.node_of(peer).address, self._secret, hello, watch, owners_watch, patience_s)[0]
         except (ChannelError, Refused, OSError) as error:
             health.worker.end_if_exhausted(error, f"connect to {spec.name(peer)}")
             health.fail(f"could not reach {spec.name(peer)}: {error}")
 
-    def _await(self, peer: int, purpose: str, watch: Watch) -> ByteStream:
-        key = peer, self._health.stream, purpose
-        while key not in self._accepted:
+    def _await(self, find: Callable[[], ByteStream | None], watch: Watch) -> ByteStream:
+        while not (connection := find()):
             with self._arrived:
-                arrived = self._arrived.wait_for(lambda: key in self._accepted, SLICE_S)
+                arrived = self._arrived.wait_for(find, SLICE_S)
             if not arrived:
                 watch()
-        return self._accepted[key]
+        return connection
 
 
 class LinkTable:

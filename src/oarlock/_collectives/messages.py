@@ -93,6 +93,8 @@ class _Direction:
     def __init__(self, health: StreamHealth, links: Links, peer: int) -> None:
         self.health, self._links, self._peer = health, links, peer
         self.stream: SocketTransport | RingTransport | None = None
+        self._is_linked = False
+        """Until then, `stream` is for one message at most (detour.py)."""
         self.on_linked: Callable[[], object] = bool
         self.count = memoryview(bytearray(8)).cast("q") if self.reads else health.row.sent[peer : peer + 1]
         """Of the messages that have been read, or that the writer has begun."""
@@ -162,8 +164,10 @@ class Writer(_Direction):
         opening = _OPENING.pack(*stamp, len(standing) * is_short) + standing * is_short
         try:
             self._begin_message()
-            if (stream := self.stream) is None:
-                stream = self.stream = self._links.outbound(self._peer)
+            size_bytes = body.size_bytes if kind == "pickle" else body.nbytes
+            if (stream := self.stream) is None or not self._is_linked:
+                stream, self._is_linked = self._links.outbound(self._peer, size_bytes, self.moved)
+                self.stream = stream
                 self.on_linked()
             health.row.unwritten_ns[self._peer] = 1
             self.count[0] = number = self.count[0] + 1
@@ -180,9 +184,7 @@ class Writer(_Direction):
                     np.frombuffer(long, np.uint8),
                     on_progress,
                 )
-            read, size_bytes = (
-                (read or body.read, body.size_bytes) if kind == "pickle" else (read, body.nbytes)
-            )
+            read = (read or body.read) if kind == "pickle" else read
             if read and size_bytes:
                 for start in range(0, size_bytes, CHUNK_BYTES):
                     chunk = np.asarray(read(start, min(start + CHUNK_BYTES, size_bytes)))
@@ -213,14 +215,17 @@ class Reader(_Direction):
 
     def has_bytes(self) -> bool:
         """For any thread, once the link has arrived."""
-        return self.stream is None or self.stream.has_bytes()
+        if self._is_linked and self.stream:
+            return self.stream.has_bytes()
+        return bool(self._links.arrived_from(self._peer))
 
     def read_header(self) -> tuple[int, Header, Stamp]:
         """The next message's tag, header and stamp. `read_body` must follow."""
         try:
             self._begin_message()
-            if (stream := self.stream) is None:
-                stream = self.stream = self._links.inbound(self._peer, self._on_progress)
+            if (stream := self.stream) is None or not self._is_linked:
+                self.stream, self._is_linked = self._links.inbound(self._peer, self._on_progress)
+                stream = self.stream
                 self.on_linked()
             tag, packed = stream.receive_header(self._on_progress)
             standing_bytes = (opening := _OPENING.unpack_from(packed))[-1]

@@ -97,7 +97,7 @@ class WaitGraph:
         for failure in report.failures:
             note_failure(self._members(failure.stream), failure)
         for worker in report.workers:
-            used = {each.stream: each for each in worker.streams}
+            used = {each.stream: self._with_held_owners(each) for each in worker.streams}
             for stream in [*used, *(s for each in worker.streams for w in each.waits for s in w.streams)]:
                 self._members(stream)
             for stream, members in self.streams.items():
@@ -133,6 +133,14 @@ class WaitGraph:
             and vertex.has_nothing_to_run(self._issued(vertex.stream))
             and any(members[rank].report.busy for ranks in full for rank in ranks)
         )
+
+    def _with_held_owners(self, report: StreamReport) -> StreamReport:
+        """While a worker's GIL keeps it from shaking hands, a dial that needs it is a wait for it."""
+        if not any(wait.needs_owner for wait in report.waits):
+            return report
+        held = {each.rank: [each.rank] for each in self.streams[0] if each.holds_gil}
+        waits = [replace(w, peers=held.get(w.dialing or 0, [])) if w.needs_owner else w for w in report.waits]
+        return replace(report, waits=waits)
 
     def _behind_link(self, report: StreamReport, vertex: StreamHistory, fed_ns: list[int]) -> StreamReport:
         """While its next command is queued behind other streams', their bytes are its progress."""

@@ -17,6 +17,7 @@ from __future__ import annotations
 
 import contextlib
 import hmac
+import math
 import os
 import socket
 import struct
@@ -93,6 +94,10 @@ class Answer(msgspec.Struct):
 
 class PeerExhausted(ResourceExhausted):
     """The far end has reached a limit."""
+
+
+class OwnerIsAway(Exception):
+    """The process to which a connection was passed did not answer in time, and can never complete it."""
 
 
 class _HungUpOnHello(PeerClosed):
@@ -243,12 +248,18 @@ def await_admission(stream: ByteStream, watch: Watch) -> None:
 
 @naming_limits()
 def dial(
-    address: str, secret: bytes, hello: Hello, watch: Watch, owners_watch: Watch | None = None
+    address: str,
+    secret: bytes,
+    hello: Hello,
+    watch: Watch,
+    owners_watch: Watch | None = None,
+    patience_s: float = math.inf,
 ) -> tuple[ByteStream, Answer]:
     """Connects. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
 
     If this process is at a limit, raises `ResourceExhausted`.
     Under TLS it also waits, with `owners_watch` if given, for a process to which the connection is passed.
+    It raises `OwnerIsAway` if that one takes `patience_s` longer to answer than the agent did.
     """
     pauses_s = [*_REDIAL_PAUSES_S] if hello.generation else []
     while True:
@@ -268,10 +279,17 @@ def dial(
         while time.monotonic() < until_s:
             time.sleep(SLICE_S)
             watch()
+    overdue_s = (admitted_s := time.monotonic()) + (admitted_s - began_s) + patience_s
+
+    def watch_owner() -> None:
+        (owners_watch or watch)()
+        if stream.key and time.monotonic() > overdue_s:
+            raise OwnerIsAway
+
     try:
         if answer.passed_on and not hello.closes:
             takeover.hand_over(stream, listening=False)
-            finish(takeover.meet_owner(stream), stream, owners_watch or watch)
+            finish(takeover.meet_owner(stream), stream, watch_owner)
     except BaseException as error:
         stream.close()
         if isinstance(error, ChannelError):

@@ -64,11 +64,11 @@ def meet_owner(stream: ByteStream) -> Steps:
     otherwise make the link look readable, and a close reset it."""
     if stream.key:
         yield from shake_hands(stream)
+        stream.key = b""
         while (count := stream.read_into([memoryview(bytearray(1))])) is None:
             yield
         if not count:
             raise PeerClosed("the peer closed the connection")
-        stream.key = b""
 
 
 def take_over_on(loop: Loop, stream: ByteStream, then: Callable[[ByteStream], object]) -> None:

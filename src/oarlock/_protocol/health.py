@@ -87,6 +87,8 @@ class Wait(Struct, frozen=True, array_like=True):
     """In a collective: only a script's daemon thread needs it, so the script may end without it."""
     is_admitted: bool = False
     """In a dial: the agent has answered, and the worker's own handshake is awaited, which needs its GIL."""
+    needs_owner: bool = False
+    """If so: it would have to wait for that worker even if the link were open."""
     has_jobs: bool = False
     """In a send or a receive inside `busy`: its command has threads or jobs that have not finished."""
 

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
-import ipaddress
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -17,7 +16,7 @@ from oarlock._controller.transfer.connection_budget import ConnectionPool
 from oarlock._io.byte_stream import ByteStream, Inbound, Watch, write_frame
 from oarlock._io.chunks import narrow, send_chunks
 from oarlock._io.frames import CHUNK, pack, unpack
-from oarlock._io.handshake import Hello, split_address
+from oarlock._io.handshake import Hello
 from oarlock._os.affinity import confined_to
 from oarlock._os.linux import F_SETPIPE_SZ
 from oarlock._protocol.shard_cache import chunk_bounds
@@ -40,14 +39,6 @@ def _size_pipe(stream: ByteStream, size_bytes: int) -> None:
     if stream.read_fd != stream.write_fd:
         with contextlib.suppress(OSError):
             fcntl.fcntl(stream.write_fd, F_SETPIPE_SZ, size_bytes)
-
-
-def _is_name(address: str) -> bool:
-    try:
-        ipaddress.ip_address(split_address(address)[0])
-    except ValueError:
-        return True
-    return False
 
 
 def _failure(generation: Generation, rank: int, problem: str) -> Cause:
@@ -75,15 +66,13 @@ class Exchange:
             hear,
         )
         self._owed = generation.health.expect(_failure(generation, rank, "its link is silent"), [rank])
-        self._on_progress = on_progress
+        self._on_progress, self._owed.is_polled = on_progress, True
         self._stream: ByteStream | None = None
         self._answer: Inbound | None = None
 
     def start(self, request: ShardRequest, pieces: list[Any] | None = None) -> None:
         """Sends the request, and after it `pieces`. They are the caller's again when this returns."""
         stream = self._pool.reuse(self._rank)
-        # A name lookup calls no watch, so a resolver that hangs would look like a thread that is held.
-        self._owed.is_polled = bool(stream) or not _is_name(self._generation.connector_of(self._rank).address)
         with self._on_the_link():
             if not stream:
                 narrow(stream := self._dial())
