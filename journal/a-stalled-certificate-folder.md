@@ -8,7 +8,7 @@
 
 **Fix.** A process that has good files reads on a thread that touches nothing else, and waits half a second for it. After that it uses the files that it remembers, without waiting again.
 
-**Costs and limits.** Each look starts a short thread, also in agents and tunnels. None starts within 512 MiB of a limit on address space, where a thread can die before it has run, so a stall blocks there as before.
+**Costs and limits.** Each look starts a short thread, also in agents and tunnels. [Near a limit on address space](a-stall-blocked-a-process-near-its-limit.md) it is not one of Python's.
 That is open. Not reading there would miss every renewal. A new program blocks too, since it has no certificate at all.
 
 **New templates and local agents** had never read the folder either, so a start with a new preload or environment, or a local one, hung. A template read it only to save its relays the work, and no longer does:

@@ -18,8 +18,7 @@ own. The relay still kills workers when their time is up.
 no error. The same silence now ends the generation with `LinkFailed`. It is longer than the limit for a host, so a lost host is still named
 first. The test is `test_a_silent_link_for_output_ends_the_generation` in tests/host/test_output_losses.py.
 
-**What remains.** A `close` with a `timeout_s` keeps to it, and raises if output was still on its way. A single worker that a cgroup's
-freezer holds does not show as stopped, so only `timeout_s` bounds that.
+**What remains.** A `close` with a `timeout_s` keeps to it, and raises if output was still on its way.
 
 A later check lost output behind a queue of 3 s. The relay stayed for only 2 s without word from the controller, and now stays for 6.5 s. It
 also found that a GIL held for 9 s during `close` stops the renewals, so that the agent kills exiting workers. That is in

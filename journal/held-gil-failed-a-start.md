@@ -23,4 +23,5 @@ again, up to five times in all.
 ## What was rejected, and what remains
 
 Attempts are bounded so that a real fault is reported under a GIL that is held again and again. Five starts in a row that
-each meet such a hold still fail.
+each meet such a hold still fail. A fix would need reservations, launches and handshakes that run without Python.
+The expected failure is `test_a_start_outlasts_a_long_hold_of_the_gil_in_each_of_its_attempts`.

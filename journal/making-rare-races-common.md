@@ -43,6 +43,7 @@ Being traced counts as a context switch, so the test of an idle worker's wake-up
 
 ## What is left
 
-A pause of 0.3 s or more at the wrong moment can still cost an error its stack, and one of 0.6 s can turn a `CollectiveMismatch` into the `CommandError` behind it.
+A pause of 0.6 s could turn a `CollectiveMismatch` into the `CommandError` behind it, which [was mended](a-pause-let-an-error-overtake-its-ending.md). One of 0.3 s could cost an error its stack.
+In 0.8.0, six pauses of 0.6 s of the stuck worker, around the verdict, cost none. A worker that does not run for over a second still gives no stack, since the error must not wait.
 Errors promised within 10 s came late under the longest holds. With over ten runnable processes a core, a start under TLS sometimes took over 5 s and failed.
 600 pushes at once to two workers starved a link for 6.5 s on two cores that ran four other tests, so that test now runs alone.

@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import ctypes
 import math
 import os
 import signal
@@ -63,6 +64,28 @@ def test_a_close_without_a_limit_notices_a_frozen_worker():
         session = oarlock.Session(2)
         worker = Process(session.members[1].pid)
         session.on(1).send(lambda: atexit.register(os.kill, os.getpid(), signal.SIGSTOP))
+        try:
+            with pytest.raises(oarlock.SessionClosed, match=r"rank 1.*frozen"):
+                pool.submit(session.close, math.inf).result(20)
+        finally:
+            worker.kill()
+
+
+def sleep_on_every_thread():
+    """So the worker looks as it does in a frozen cgroup, which a test may have no right to make."""
+    libc = ctypes.CDLL(None)
+    libc.signal(signal.SIGUSR2, libc.pause)
+    (heartbeat,) = (each for each in threading.enumerate() if each.name == "oarlock-heartbeat")
+    signal.pthread_kill(heartbeat.ident, signal.SIGUSR2)
+    time.sleep(600)
+
+
+@pytest.mark.long
+def test_a_close_without_a_limit_notices_a_frozen_worker_that_is_not_stopped():
+    with ThreadPoolExecutor(1) as pool:
+        session = oarlock.Session(2)
+        worker = Process(session.members[1].pid)
+        session.on(1).send(lambda: atexit.register(sleep_on_every_thread))
         try:
             with pytest.raises(oarlock.SessionClosed, match=r"rank 1.*frozen"):
                 pool.submit(session.close, math.inf).result(20)

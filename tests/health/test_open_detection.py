@@ -137,3 +137,31 @@ def test_many_streams_share_a_narrow_link():
     limit = "tbf rate 20mbit burst 256k latency 20ms"
     under = network("ip link add probe type veth", f"tc qdisc add dev probe root {limit}", "hash nsenter")
     assert rig.run(CONGESTED, limit, under=under, env=rig.environment(OARLOCK_PLAINTEXT="1")) == ""
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a link that moves any bytes is not silent")
+def test_a_sum_over_a_link_that_only_trickles_ends():
+    with contextlib.suppress(oarlock.SessionEnded), proxied_session() as (session, proxy):
+        rig.works(session)
+        proxy.piece_bytes = lambda: 200
+        proxy.crawl(rig.PROMISE_S + 3, bytes_per_s=10_000)
+        session.call(lambda: oarlock.allreduce(np.ones(200_000)).size).gather(timeout_s=rig.PROMISE_S)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start needs Python until its heartbeat runs")
+def test_a_start_outlasts_a_long_hold_of_the_gil_in_each_of_its_attempts():
+    """With one attempt in place of five, to be short."""
+    source = """
+        import oarlock
+        from oarlock._controller import generation, session
+        from tests.support import work
+        session._START_ATTEMPTS, connect = 1, generation.Generation._connect_to_monitor
+        generation.Generation._connect_to_monitor = lambda self: (work.hold_the_gil(8), connect(self))[1]
+        try:
+            oarlock.Session(1).close()
+        except oarlock.OarlockError as error:
+            print(error)
+    """
+    assert rig.run(source) == ""

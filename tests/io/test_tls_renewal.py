@@ -205,7 +205,6 @@ with oarlock.Session(2, hosts=hosts) as session:
         program.output(60)
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="there is no room for a thread")
 def test_a_stall_does_not_block_a_process_that_is_near_its_limit_on_address_space(places):
     source = """
 oarlock.Session(2, hosts=hosts).close()

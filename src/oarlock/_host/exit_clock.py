@@ -9,7 +9,7 @@ import os
 import signal
 from collections.abc import Callable, Collection
 
-from oarlock._host.processes import is_stopped
+from oarlock._host.processes import is_frozen
 from oarlock._io.loop import Loop
 from oarlock._os.thread_sleeps import core_times_s
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, SILENCE_S, now_s
@@ -21,6 +21,7 @@ _MOST_STRETCH = 20
 def time_exit(
     loop: Loop,
     pids: Collection[int],
+    beat_ns: Callable[[int], int],
     grace_s: float,
     work_s: float,
     on_delay: Callable[[float], object],
@@ -28,7 +29,7 @@ def time_exit(
 ) -> None:
     """`pids` stays that of the living workers. `on_delay` gets the time that has been added, as it grows.
 
-    A worker that stays stopped is killed, since `grace_s` may have no end.
+    A worker that stays frozen is killed, since `grace_s` may have no end. `beat_ns` dates its last heartbeat.
     """
     if grace_s <= KILL_AFTER_S and not work_s:
         return loop.after(grace_s, on_overdue)
@@ -43,7 +44,7 @@ def time_exit(
         if (longest_s := max((excused_s(pid) for pid in pids if pid in before), default=0)) > delay_s:
             on_delay(delay_s := longest_s)
         for pid in pids:
-            stopped_s[pid] = stopped_s.get(pid, 0) + PING_S if is_stopped(pid) else 0
+            stopped_s[pid] = stopped_s.get(pid, 0) + PING_S if is_frozen(pid, beat_ns(pid)) else 0
             if stopped_s[pid] > SILENCE_S:
                 os.kill(pid, signal.SIGKILL)
         if (left_s := due + delay_s - now_s()) > 0:

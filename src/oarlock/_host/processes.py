@@ -17,8 +17,9 @@ from oarlock._io.byte_stream import ByteStream, socket_pair
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
+from oarlock._os.clocks import PAUSE_S, now_ns
 from oarlock._os.process_control import flush_c_streams, set_name, signal_on_parent_exit
-from oarlock._os.process_stat import stat_of
+from oarlock._os.process_stat import is_plain_fork, stat_of
 from oarlock.errors import ChannelError, Refused
 
 
@@ -101,6 +102,14 @@ def is_stopped(pid: int) -> bool:
         return stat_of(pid)[0] == b"T"
     except OSError:
         return False
+
+
+def is_frozen(pid: int, beat_ns: int) -> bool:
+    """Of a worker. A frozen cgroup shows no state of its own: heartbeats stop, and nothing wants a core."""
+    with contextlib.suppress(OSError):
+        if now_ns() - beat_ns > PAUSE_S * 1e9 and is_plain_fork(pid):
+            return all(stat_of(f"{pid}/task/{each}")[0] != b"R" for each in os.listdir(f"/proc/{pid}/task"))
+    return is_stopped(pid)
 
 
 def reaped_cpu_ns(pid: int) -> int:

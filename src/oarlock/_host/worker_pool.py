@@ -17,7 +17,7 @@ from collections.abc import Callable
 from typing import TextIO
 
 from oarlock._collectives.node_memory import create_node_memory
-from oarlock._health.status_table import EXIT_AT_NS, JOINED, PID, SCRIPT_HAS_ENDED, Row, StatusTable
+from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, JOINED, PID, SCRIPT_HAS_ENDED, Row, StatusTable
 from oarlock._host.exit_clock import time_exit
 from oarlock._host.output import OutputSender
 from oarlock._host.processes import Forwarder, describe_exit, fork
@@ -200,7 +200,10 @@ class WorkerPool:
             self._kill(grace_s)
             self._loop.after(KILL_AFTER_S, lambda: self._output.after_spool(on_gone))
 
-        time_exit(self._loop, self._ranks.keys(), grace_s, work_s, self._allow, give_up)
+        def beat_ns(pid: int) -> int:
+            return self._table.row(self._ranks[pid], 0).words[BEAT_NS]
+
+        time_exit(self._loop, self._ranks.keys(), beat_ns, grace_s, work_s, self._allow, give_up)
         self._loop.after(0, self._finish_if_empty)
 
     def _allow(self, delay_s: float) -> None:

@@ -10,6 +10,7 @@ import _thread
 import contextlib
 import functools
 import importlib
+import math
 import mmap
 import os
 import resource
@@ -17,6 +18,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, NamedTuple
 
+from oarlock._native import probe_files
 from oarlock._os.clocks import TICK_S, now_s
 from oarlock._os.limits import exhaustion, naming_limits
 from oarlock._os.memfd import memory_file
@@ -56,6 +58,8 @@ _faults: dict[str, str] = {}
 """By folder, why its files could not be used when they were last read."""
 _readings: dict[tuple[int, str], _Reading] = {}
 """By process and folder, one whose result nobody has had."""
+_probes: dict[tuple[int, str], tuple[bytearray, float]] = {}
+"""Likewise, the record of the last `probe_files`, and when it began."""
 
 
 def folder() -> str:
@@ -244,7 +248,7 @@ class _Reading:
 
 
 def _read_in_time(folder: str) -> _Files | None:
-    """None while reads stall, since callers carry heartbeats. With no room for a thread, it blocks."""
+    """None while reads stall, since callers carry heartbeats."""
     asked_at = now_s()
     if (files := _join_a_reading(folder)) and files.read_at < asked_at:
         return _join_a_reading(folder)
@@ -255,7 +259,7 @@ def _join_a_reading(folder: str) -> _Files | None:
     reading = _readings.get(key := (os.getpid(), folder))
     if not reading or time.monotonic() - reading.began_at > _READ_AGAIN_S:
         if not _has_room_for_a_thread():
-            return _read_all(folder)
+            return None if _is_stalled(folder) else _read_all(folder)
         try:
             reading = _readings[key] = _Reading(folder)
         except (RuntimeError, MemoryError):
@@ -269,6 +273,22 @@ def _join_a_reading(folder: str) -> _Files | None:
     if reading.files and _readings.get(key) is reading:
         _readings.pop(key, None)
     return reading.files
+
+
+def _is_stalled(folder: str) -> bool:
+    """For a process with no room for one of Python's threads. If it cannot tell, it says no."""
+    record, began_at = _probes.get(key := (os.getpid(), folder), (bytearray(1), -math.inf))
+    if record[0] or time.monotonic() - began_at > _READ_AGAIN_S:
+        if not record[0]:
+            paths = [os.fsencode(os.path.join(folder, name)) for name in _FILES]
+            record = bytearray(b"\0".join([b"", *paths, b"\0"]))
+        record[0], began_at = 0, time.monotonic()
+        _probes[key] = record, began_at
+        if not probe_files(record):
+            record[0] = 1
+    while not record[0] and time.monotonic() < began_at + _POLLS * _POLL_S:
+        time.sleep(_POLL_S / 10)
+    return not record[0]
 
 
 def _has_room_for_a_thread() -> bool:

@@ -8,6 +8,7 @@ from oarlock._native.chunks import *
 from oarlock._native.counters import *
 from oarlock._native.ending_threads import *
 from oarlock._native.exit_status import *
+from oarlock._native.file_probe import *
 from oarlock._native.file_runs import *
 from oarlock._native.frame_parser import *
 from oarlock._native.frames import *
