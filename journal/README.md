@@ -693,11 +693,20 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Files lacked their ends after a worker's exit](files-lacked-their-ends-after-an-exit.md) | Three things that the teardown reached too late, or never. |
 | [Workers' output was lost, and not counted](output-was-lost-and-not-counted.md) | Short writes behind a wrapper are finished, and a lost host's count cannot be known. |
 | [TLS made slow links look silent](tls-made-slow-links-look-silent.md) | Part of a record counted as no bytes, on five kinds of link. |
-| [A first message needs its receiver's interpreter](a-first-message-needs-its-receivers-interpreter.md) | A sender gives up on a script that has ended, but still waits for a held GIL. |
+| [A first message needs its receiver's interpreter](a-first-message-needs-its-receivers-interpreter.md) | A small one goes through the agent. Any other dial is a wait for the worker. |
+| [A push to a host that is listed by name](a-push-to-a-named-host.md) | It makes no lookup. No bug. |
+| [A stalled folder blocked a process near its `ulimit -v`](a-stall-blocked-a-process-near-its-limit.md) | A native thread tries the files first. |
+| [`close` waited for a worker in a frozen cgroup](close-waited-for-a-frozen-cgroup.md) | Heartbeats go on through the exit. |
+| [A link that trickles is never failed](a-link-that-trickles.md) | A least rate would end sound work. Open. |
+| [A stream for which a worker has no thread](a-stream-with-no-thread.md) | The others may have run its first command. Open. |
 | [The window for replies stalled fetches](the-window-for-replies-stalled-fetches.md) | It now grows to fill its link, and opens when receipts stop. |
 | [A put crawled at one host's uplink](a-put-crawled-at-one-hosts-uplink.md) | Values that the controller had seeded were never reviewed. |
 | [A handler could save half an array](a-handler-can-save-half-an-array.md) | While a worker has a handler, any failed call puts its array back. |
-| [`busy` does not cover another stream's job](busy-does-not-cover-another-streams-job.md) | The relay cannot tell which thread a command waits for. Open. |
+| [`busy` did not cover another stream's job](busy-does-not-cover-another-streams-job.md) | A command names its helpers before the GIL is taken. |
+| [`busy` did not cover a wait for the command's own thread](busy-did-not-cover-a-wait-for-ones-own-thread.md) | A cycle is excused only beside an unfinished thread of the same command. |
+| [A command that arrived slowly was no progress](a-slow-command-was-no-progress.md) | A ring wakes nobody for part of a command. |
+| [A hang outside a call behind a full queue](a-hang-outside-a-call-behind-a-full-queue.md) | Fetches and frees owe progress too. |
+| [A relay's two slow dials failed a start](a-relays-two-dials-failed-a-start.md) | One connection's limit covered three. |
 | [A cancelled future was still pending for `wait`](a-cancelled-future-was-pending.md) | The state is set on the callbacks' thread, so that Ctrl-C cannot leave waiters untold. |
 | [A copied module's function forgot its attribute](a-copied-function-forgot-its-attribute.md) | [The check for state](a-copied-module-has-no-state.md) reads the code, and saw only `f.name`. |
 | [A crashed replica lost its slots](a-crashed-replica-lost-its-slots.md) | The first search left out the shared host, and let go of all held slots as it failed. |
