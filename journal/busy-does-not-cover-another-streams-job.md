@@ -9,6 +9,8 @@
 **Fix.** A command names its *helpers* in shared memory beforehand: the threads of each pool that it gives a job to or waits for, each thread that it joins, and likewise theirs.
 The relay counts their wake-ups with the stream's own. The list ends with the command.
 
+A stream that opened during the hold had no thread at all, and was called stuck too. An idle stream is now excused with no count.
+
 **Rejected.**
 
 - Excusing a stream whenever any thread asks for the GIL, or any that the command has started. The runtime's own threads always do, and so does a progress bar's, which would hide a real hang for all of `busy`.
@@ -17,6 +19,6 @@ The relay counts their wake-ups with the stream's own. The list ends with the co
 **Limits.** A wait through a queue names nobody, as with messages. Only the last 64 helpers are kept.
 A job that hangs beside its pool's other jobs is reported only once the GIL is free or the other stream's `busy` is over.
 
-**Tests.** The last two in tests/health/test_needed_work.py.
+**Tests.** The last three in tests/health/test_needed_work.py.
 
 **Cost.** A few microseconds for each `submit`, `result` and `join` in a worker, and 512 bytes for each stream.

@@ -148,6 +148,14 @@ def load(folder, seconds):
         hold_the_gil(folder, seconds)
 
 
+@pytest.mark.long
+def test_busy_covers_a_stream_that_opens_while_it_keeps_the_gil(tmp_path):
+    with oarlock.Session(2) as session:
+        session.on(1).send(load, tmp_path, 10)
+        until((tmp_path / "held").exists)
+        assert session.stream().call(oarlock.allreduce, 1).get() == 2
+
+
 def step(way, folder, hangs=False):
     def job():
         (folder / way).touch()

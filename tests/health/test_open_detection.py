@@ -143,8 +143,8 @@ def test_many_streams_share_a_narrow_link():
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a link that moves any bytes is not silent")
 def test_a_sum_over_a_link_that_only_trickles_ends():
     with contextlib.suppress(oarlock.SessionEnded), proxied_session() as (session, proxy):
-        rig.works(session)
         proxy.piece_bytes = lambda: 200
+        rig.works(session)
         proxy.crawl(rig.PROMISE_S + 3, bytes_per_s=10_000)
         session.call(lambda: oarlock.allreduce(np.ones(200_000)).size).gather(timeout_s=rig.PROMISE_S)
 

@@ -100,13 +100,15 @@ class WaitGraph:
             used = {each.stream: self._with_held_owners(each) for each in worker.streams}
             for stream in [*used, *(s for each in worker.streams for w in each.waits for s in w.streams)]:
                 self._members(stream)
+            # An idle stream needs the GIL for certain, even one that has no thread yet to ask for it.
+            is_held_in_busy = worker.holds_gil and any(each.busy for each in worker.streams)
             for stream, members in self.streams.items():
                 each = self._behind_link(used.get(stream, UNUSED), members[worker.rank], report.fed_ns)
                 excused = controller_is_stalled and not worker.holds_gil and _may_need_controller(each)
                 excused = excused or (
                     self._is_queue_behind_busy(members[worker.rank]) if each.idle else self._shares_busy(each)
                 )
-                members[worker.rank].observe(worker, each, excused)
+                members[worker.rank].observe(worker, each, excused or (each.idle and is_held_in_busy))
 
     def observe_given(self, given: list[list[int]]) -> None:
         for stream, commands in enumerate(given):
