@@ -3,7 +3,7 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 NATIVE := $(wildcard src/oarlock/native/*)
 
-.PHONY: install test lint sanitize
+.PHONY: install test lint sanitize upgrade
 
 install: $(VENV)/installed
 
@@ -24,6 +24,16 @@ lint: install
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/clang-format --dry-run -Werror $(wildcard src/oarlock/native/*.[ch] benchmarks/*/*.[ch])
+
+# A rolling upgrade from real agents of 0.7.0, which is built from this repository's history.
+upgrade: install build/0.7.0/installed
+	OARLOCK_OLD_PYTHON=$(CURDIR)/build/0.7.0/bin/python $(BIN)/pytest -q -n 3 tests/saved/test_upgrade.py
+
+build/0.7.0/installed:
+	$(PYTHON) -m venv --without-pip $(@D)
+	git archive --output $(@D)/source.tar 8476d75
+	$(BIN)/pip --python $(@D) install --quiet $(@D)/source.tar
+	touch $@
 
 # A copy of the package with instrumented C. Python's own allocator would hide overruns of small objects.
 # Tests that bound memory are left out, because the sanitizer holds on to what is freed.

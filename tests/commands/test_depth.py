@@ -48,7 +48,7 @@ def test_only_commands_past_the_depth_can_be_cancelled(session, gate, errors, de
     futures = [stream.call(Log.add, log, turn).fetch() for turn in range(1, 8)]
     assert stream.backlog()[::2] == (8, 8 - depth, 0)
     assert [each.cancel() for each in futures[:5]] == [turn >= depth for turn in range(1, 6)]
-    assert concurrent.futures.wait(futures[depth - 1 : 5], 60).not_done == set()
+    assert concurrent.futures.wait(futures[depth - 1 : 5], 0).not_done == set()
     assert (session.backlog().waiting, session.backlog().cancelled) == (2, 6 - depth)
     gate.open()
     assert logged(stream, log) == [*range(1, depth), 6, 7]

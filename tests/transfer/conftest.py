@@ -1,3 +1,6 @@
+import time
+import weakref
+
 import pytest
 
 from oarlock._controller.transfer import push
@@ -6,9 +9,23 @@ from oarlock._controller.transfer.sender import Exchange
 
 @pytest.fixture
 def sent(monkeypatch):
-    """Pops the whole MiB that have left the controller for each rank."""
-    # On a busy machine the controller may rightly find itself faster than a holder, and take over.
-    monkeypatch.setattr(push, "_FIRST_REVIEW_S", 600)
+    """Pops the whole MiB that have left the controller for each rank.
+
+    Holders are reviewed as by default. On a busy machine the controller could rightly take over from them,
+    so its trial says that its own link is very slow.
+    """
+
+    def trial(own, *_):
+        assert time.monotonic() - began[own] >= 3, "a holder was reviewed too soon"
+        return 1e-9
+
+    def timed(own, *arguments):
+        began[own] = time.monotonic()
+        deliver(own, *arguments)
+
+    began, deliver = weakref.WeakKeyDictionary(), push._Push.deliver
+    monkeypatch.setattr(push._Push, "deliver", timed)
+    monkeypatch.setattr(push._Push, "_time_sending", trial)
     counts, start = {}, Exchange.start
 
     def counting(exchange, request, pieces=None):
