@@ -629,6 +629,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A restore's search held up its session's ending](a-search-held-up-an-ending.md) | A restore raises the ending at once. |
 | [`status` missed a part that had lost every copy](status-misses-a-lost-part.md) | Each part's holders now look for the next. |
 | [Equal parts made all their hosts peers](equal-parts-made-all-hosts-peers.md) | Holders keep in touch in small groups. |
+| [A stall before a cut lost a supervisor's weights](a-stall-before-a-cut-lost-a-supervisors-weights.md) | Hanging up on a silent agent looked like the program's end. |
+| [A marker in a namespace was restored as a stranger](a-marker-in-a-namespace-was-a-stranger.md) | The search for its names entered too few kinds of object. |
 | [MiniMax's right rule was refused](minimax-interleaves-its-heads.md) | It was missing from the models that interleave. |
 | [A slow lookup passed for a silent holder](a-slow-lookup-passed-for-a-silent-holder.md) | Its time counted against the connection's. |
 | [One wrong DNS answer left later saves with one copy](one-wrong-dns-answer-left-one-copy.md) | A generation remembered that two names were one agent. |

@@ -317,3 +317,18 @@ class Thing:
     limit: object = UNSET
     x = property(lambda self: self.limit is Thing.limit)"""
     assert restored_from_format_1(host, definition) == ["True", "True"]
+
+
+def test_the_next_run_finds_markers_in_any_kind_of_holder(host):
+    program = """
+import functools, types
+A, B = types.SimpleNamespace(pad=object()), Span(0, object())
+C = types.MappingProxyType({Phase.IDLE: object(), (1, None): object(), Job: object()})
+D, E = collections.deque([collections.OrderedDict(pad=object())]), functools.partial(print, object())
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    markers = lambda: [A.pad, B.stop, *C.values(), D[0]["pad"], *E.args]
+    if not sys.argv[2:]:
+        sys.exit(print(pickle.dumps(session.save(session.put(markers())).result(60)).hex()))
+    print(session.restore(pickle.loads(bytes.fromhex(sys.argv[2]))).get() == markers())
+"""
+    assert run(SCRIPT + program, host, run(SCRIPT + program, host).strip()) == "True\n"

@@ -64,6 +64,22 @@ def test_what_a_supervisor_keeps_outlasts_a_pause_of_its_program(agents):
             assert held(*hosts).values == 1
 
 
+def test_hanging_up_on_a_stalled_holder_does_not_pass_for_the_programs_end(agents):
+    (host,), client, heard = agents.add(1), holds_client(), queue.SimpleQueue()
+
+    def ask(request):
+        client.soon(lambda: client.hosts.ask(host, load_secret(), request, heard.put).watchers.add(heard.put))
+        return heard.get(timeout=PATIENCE_S)
+
+    with oarlock.Session(1, hosts=[host]) as session:
+        claim = Renew(save(session, 1)._terms.id, "update")
+    assert not ask(claim).released
+    with paused(agents.processes[host].pid):
+        assert "silent" in str(heard.get(timeout=PATIENCE_S))
+    (stand_in,) = ask(claim).released  # It has kept the value until now, and would have for a day.
+    assert stand_in.startswith("update/")
+
+
 @pytest.fixture
 def in_line(monkeypatch):
     """Gathers restores, which find their values and then wait in line until `meanwhile` has returned."""

@@ -23,7 +23,7 @@ from oarlock._host.shard_server import Entry
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.callers import PING, SILENCE_S, Callers, Watchdog
 from oarlock._io.channel import Channel
-from oarlock._io.frames import Frame, pack, unpack
+from oarlock._io.frames import Frame, decoder_for, pack, unpack
 from oarlock._io.handshake import SOFTWARE, Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
 from oarlock._metrics.totals import KEPT_NAMES, OTHERS
@@ -46,8 +46,10 @@ from oarlock._protocol.holds import (
     Share,
     Signpost,
 )
-from oarlock.errors import CorruptFrame, OarlockError, PeerClosed
+from oarlock.errors import ChannelTimeout, CorruptFrame, OarlockError, PeerClosed
 
+_PING = decoder_for(bool | None)
+"""False is `callers.GIVING_UP`."""
 _SWEEP_S = 0.5
 _ORPHANED_S = 2.0
 """How long an offer outlasts its generation, so that a save can finish while its session closes."""
@@ -233,6 +235,8 @@ class _Client:
         for _, _, number, payload in frames:
             if number:
                 self._read(payload, partial(self._answer, number))
+            elif unpack(payload, _PING) is False:
+                return self._end(ChannelTimeout("its caller gave up"))
             else:
                 self._connection.post(PING)
 

@@ -33,6 +33,8 @@ _Adapt: TypeAlias = Callable[[Any, str, str], object]
 SILENCE_S = 5.0
 PING = pack(None)
 """Has the number 0. A caller sends it regularly, and the far end sends it back."""
+GIVING_UP = pack(False)
+"""A last ping, which says that the caller hangs up for a fault, and not because its program has ended."""
 _TICK_S, _LOOKUP_POLL_S = 0.25, 0.005
 _IDLE_S = 5.0
 
@@ -223,6 +225,8 @@ class Caller:
 
     def _end(self, error: OarlockError | None) -> None:
         if self._connection:
+            if error:
+                self._connection.post(GIVING_UP)
             self._connection.close()
             self._watchdog.stop()
         self._on_end(error)

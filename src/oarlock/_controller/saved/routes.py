@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import ast
 import contextlib
+import enum
+import functools
+import gc
 import inspect
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Mapping
-from types import FunctionType, ModuleType
+from types import FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, TypeAlias
 
+from oarlock._codec.attributes import state_of
 from oarlock._codec.functions import contents_of
 from oarlock._codec.names import name_of
 
@@ -61,16 +65,41 @@ def follow(route: Route, roots: Mapping[Any, object]) -> object:
 
 
 def _members(owner: Any) -> Mapping[Any, Any]:
-    """Nothing for what workers import."""
+    """Nothing for the functions and classes that workers import, or for the runtime's own objects."""
     kind = type(owner)
-    if kind in (dict, list, tuple) and len(owner) <= _MOST_ITEMS:
-        items = owner.copy().items() if kind is dict else enumerate(owner)
-        return {key: each for key, each in items if type(key) in (str, int)}
-    if kind in (staticmethod, classmethod, property):
-        return {"function": owner.fget if kind is property else owner.__func__}
     if kind is FunctionType and not name_of(owner):
         cells = zip(owner.__code__.co_freevars, map(contents_of, owner.__closure__ or ()), strict=True)
         return dict(cells) | {"__defaults__": owner.__defaults__, "__kwdefaults__": owner.__kwdefaults__}
-    if issubclass(kind, ModuleType) or not name_of(owner if issubclass(kind, type) else kind):
-        return {key: each for key, each in dict(getattr(owner, "__dict__", {})).items() if key[:2] != "__"}
-    return {}
+    if issubclass(kind, ModuleType) or (issubclass(kind, type) and not name_of(owner)):
+        return {key: each for key, each in vars(owner).copy().items() if key[:2] != "__"}
+    if issubclass(kind, FunctionType | type) or str(kind.__module__).partition(".")[0] == "oarlock":
+        return {}
+    if kind in (staticmethod, classmethod, property):
+        return {"function": owner.fget if kind is property else owner.__func__}
+    if kind is functools.partial:
+        return {"function": owner.func, "args": owner.args, "keywords": owner.keywords}
+    attributes, slots = state_of(owner) or ({}, {})
+    named = [*attributes.copy().items(), *((name, each) for (_, name), each in slots.items())]
+    return {step: each for key, each in [*named, *_items(owner)] if (step := _step_for(key)) is not None}
+
+
+def _items(owner: Any) -> list[tuple[Any, Any]]:
+    """It runs none of a subclass's code."""
+    if type(owner) is MappingProxyType:
+        (owner,) = gc.get_referents(owner)
+    base: Any = next((each for each in (dict, list, tuple, deque) if issubclass(type(owner), each)), None)
+    if base is None or base.__len__(owner) > _MOST_ITEMS:
+        return []
+    return [*dict.items(owner)] if base is dict else [*enumerate([*base.__iter__(owner)])]
+
+
+def _step_for(key: Any) -> str | int | None:
+    """What stands for a key in any run, if anything can."""
+    kind = type(key)
+    if kind is tuple:
+        return None if None in (steps := [*map(_step_for, key)]) else repr(steps)
+    if issubclass(kind, enum.Enum):
+        return f"{kind.__qualname__}.{key.name}"
+    if issubclass(kind, type):
+        return f"class {key.__qualname__}"
+    return key if kind in (str, int) else repr(key) if kind in (bool, bytes, float, NoneType) else None
