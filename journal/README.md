@@ -761,6 +761,10 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) | Nothing measurable for `serve`, and more for steps, messages and many views. |
+| [A reloaded module's lambda brought new constants to old code](a-reloaded-lambda-met-old-code.md) | Edits were looked for only as a session started. |
+| [A stage behind a waiting save was called stuck](a-stage-behind-a-save-was-called-stuck.md) | The excuse for waiting on another line left out a save's marker. |
+| [Saves came between a step's stages](saves-came-between-stages.md) | A blocking save now waits for a turn on its value's stream. |
+| [Swaps starved a large call, and an `aio` call read its arguments twice](swaps-starved-a-large-call.md) | An overtaken call now captures only its classes again. |
 | [Polls that a line kept late were never reported](polls-that-a-line-kept-late.md) | A fetch that leaves its line now counts as late once its place has passed. |
 | [A session's first depth forgot what its classes held](a-first-depth-forgot-the-classes.md) | The next change passed for a first value, and so could split a step. |
 | [A swap that changed nothing refused an `aio.scatter`](a-swap-refused-an-aio-scatter.md) | Its variables are now captured again and compared, as a call's are. |

@@ -1,6 +1,7 @@
 """A call has one place in the order, wherever in the controller it waits."""
 
 import asyncio
+import contextlib
 import contextvars
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -175,3 +176,44 @@ def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth, 
 
     with oarlock.Session(2, depth=depth) as session:
         asyncio.run(main(session))
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+def test_an_aio_call_that_a_swap_overtakes_reads_its_arguments_only_once(depth):
+    cls, set_factor = scaler()
+    set_factor([1])
+
+    async def main(session):
+        batch = [cls(), cls()]
+        async with session.aio.exclusive():
+            call = session.aio.call(lambda batch: [each.apply(1) for each in batch], batch)
+            request = asyncio.create_task(call, context=contextvars.Context())
+            await asyncio.sleep(0)
+            batch[:] = [threading.Lock()]
+            await session.aio.send(cls)
+        assert (await request).get() == [[1], [1]]
+
+    with oarlock.Session(1, depth=depth) as session:
+        asyncio.run(main(session))
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+@pytest.mark.parametrize("step", [0, 1], ids=["unchanged", "changed"])
+def test_a_swap_during_each_push_does_not_starve_a_call(depth, step, monkeypatch):
+    cls, set_factor = scaler()
+    set_factor(factor := [1])
+    with oarlock.Session(1, depth=depth) as session, ThreadPoolExecutor(1) as pool:
+        push = session._streams.pusher.push
+
+        def swap():
+            with session.exclusive():
+                factor[0] += step
+                session.send(cls)
+
+        def push_beside_a_swap(*args, **kwargs):
+            push(*args, **kwargs)
+            pool.submit(swap).result()
+
+        monkeypatch.setattr(session._streams.pusher, "push", push_beside_a_swap)
+        with pytest.raises(oarlock.Refused, match="'factor'") if step else contextlib.nullcontext():
+            assert session.call(lambda _: cls().apply(1), bytearray(9 << 20)).get() == [1]

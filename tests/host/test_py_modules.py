@@ -403,3 +403,17 @@ def test_files_that_an_entry_script_wrote_before_python_began_are_not_edited(wri
     """
     files = write("settings.py", "SCALE = 2"), sys.executable, write("main.py", main)
     subprocess.run(["sh", "-c", 'sleep 0.1; touch "$0"; sleep 0.1; exec "$1" "$2"', *files], check=True)
+
+
+def test_a_reloaded_modules_lambda_brings_no_new_constant_to_old_code(write):
+    write("model.py", MODEL.replace("from settings import SCALE", "SCALE = 2"))
+    main = """
+        import oarlock, importlib, model, pathlib, pytest
+        with oarlock.Session(1, py_modules=[model]) as session:
+            file = pathlib.Path(model.__file__)
+            file.write_text(file.read_text().replace("2", "200"))
+            with pytest.raises(oarlock.CommandError, match="model.SCALE, which differs"):
+                session.call(importlib.reload(model).round_trip(), 7).get()
+    """
+    time.sleep(0.1)
+    subprocess.run([sys.executable, write("main.py", main)], check=True)

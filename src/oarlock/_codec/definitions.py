@@ -128,6 +128,12 @@ class Payload(Serialized):
     """Equal for those that store the same variables."""
 
 
+def classes_in(value: Serialized) -> list[type]:
+    """The script's classes that a value of `Encoder.serialize` names."""
+    pins: Any = value.pins or ()
+    return [each.cls for each in pins if isinstance(each, SentClass)]
+
+
 Define = Callable[[Payload], None]
 """Issues a definition, now or just ahead of the call that is being encoded. Then calls its `on_issued`."""
 

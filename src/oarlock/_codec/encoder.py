@@ -119,6 +119,8 @@ class Encoder:
         try:
             brought = pickler.pickle((fn, args, kwargs), self._known)
             text, handles, pins, named = pickler.text, pickler.handles, pickler.pins, pickler.classes
+            if brought and is_for_later:
+                brought = brought._replace(sources=(pickler.sources(), ranks, is_value))
             payload: bytes | Serialized
             has_arrays = pickler.buffers or pickler.object_arrays
             if not has_arrays and len(text) == 1 and len(whole := PREFIX + text[0]) <= limit_bytes:
@@ -220,12 +222,13 @@ class Encoder:
     def _definition(
         self, pickler: CallPickler, brought: Brought | None, due: list[SentClass], is_final: bool
     ) -> Payload:
+        due = list(dict.fromkeys(due))
         has_variables = {sent.uid: bool(pickler.captures.get(sent.version)) for sent in due}
         block, handles = pickler.variables_alone(due)
         about = [each for sent in due for each in sent.family]
         payload = self._sent.payload(variables=(has_variables, block, is_final), handles=handles, about=about)
         of_functions = pickler.also and [(others, *values) for others, values in pickler.also[0]]
-        payload.brought, payload.digest = brought, xxh3_128_digest(block)
+        payload.brought, payload.digest = brought and brought._replace(sources=None), xxh3_128_digest(block)
         payload.stores = (
             [sent.version for sent in due],
             of_functions,

@@ -19,7 +19,7 @@ from oarlock._codec import compiled, copied_modules, namespaces
 from oarlock._codec.cycles import may_lead_back
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.namespaces import Empty
-from oarlock._codec.sent_modules import EDITED, check_code, check_globals, edited, is_within
+from oarlock._codec.sent_modules import EDITED, check_code, check_globals, is_edited
 from oarlock._compat.bytecode import attributes_of, is_generated, nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
@@ -124,7 +124,7 @@ def describe(function: FunctionType) -> tuple[Any, ...]:
         _check_if_a_modules(function)
     namespace = function.__globals__
     module_globals = {name: namespace[name] for name in _MODULE_GLOBALS if name in namespace}
-    if edited and is_within(module_globals.get("__name__"), edited):
+    if is_edited(module_globals):
         module_globals[EDITED] = True
     annotations = annotations_of(function)
     return function.__code__, labels_of(function), annotations, module_globals, library_of(function)

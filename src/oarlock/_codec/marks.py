@@ -67,6 +67,9 @@ class Brought(NamedTuple):
     """Holds the latest version of `Known` that had all the marks."""
     remainder: Any = None
     """A definition like `ahead`, for a command that is withdrawn, or whose constants prove to be new."""
+    sources: Any = None
+    """For a call that is made later: a value that brings the same, its ranks, and whether it is a `put`."""
+    pins: object = None
 
 
 class Known:

@@ -14,7 +14,7 @@ import functools
 import importlib.util
 import inspect
 from collections.abc import Callable
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from types import CodeType
 from typing import Any
 from weakref import WeakKeyDictionary
@@ -22,6 +22,8 @@ from weakref import WeakKeyDictionary
 from oarlock._codec.likeness import description, meaning
 from oarlock._compat.bytecode import nested_code, variables_of
 from oarlock._compat.classes import annotations_of
+from oarlock._os import first_import
+from oarlock._os.file_changes import has_changed_since
 
 sent: set[str] = set()
 """In a worker, the modules and packages that it was sent. In a controller, all that it has sent."""
@@ -45,6 +47,17 @@ def is_within(module: object, roots: set[str]) -> bool:
     while name and name not in roots:
         name = name.rpartition(".")[0]
     return bool(name)
+
+
+def is_edited(module_globals: dict[str, Any]) -> bool:
+    """A controller may also have reloaded a file that was edited after it was sent."""
+    module, file = module_globals.get("__name__"), module_globals.get("__file__")
+    if received or not is_within(module, sent):
+        return False
+    try:
+        return is_within(module, edited) or has_changed_since(first_import.TIME_S, [Path(str(file))])
+    except OSError:
+        return True
 
 
 def packages_of(cls: type) -> tuple[str, ...]:

@@ -309,9 +309,10 @@ class Admission:
 
     def _excuse_waits_for_inputs(self, stream: int, line: Line) -> None:
         """The rest of an admitted step may be behind a command that needs another stream's result."""
-        if (first := line.first()) and first.unit and any(each.is_waiting for each in first.inputs):
+        if (first := line.first()) and any(each.is_waiting for each in first.inputs):
             owed = itertools.takewhile(lambda each: each.serial <= line.owed_until, line.entries)
-            for unit in {first.unit, *(each.unit for each in owed if each.unit and each.unit.is_admitted)}:
+            admitted = {each.unit for each in owed if each.unit and each.unit.is_admitted}
+            for unit in filter(None, {first.unit, *admitted}):
                 self._generation.health.note_push(stream, unit.ranks)
 
     def _tell_monitor(self) -> None:

@@ -136,7 +136,7 @@ class Workers:
         from oarlock._controller.saved.save import Save
 
         with Save(self._queue, self._holders_of(ref), copies, axis, ttl_s) as save:
-            return save.follow(save.issue(ref))
+            return save.follow(save.issue_between_steps(ref))
 
     def _holders_of(self, ref: Ref) -> list[int]:
         from oarlock._controller.commands.refs import Ref

@@ -37,7 +37,7 @@ class Frees:
     """For the results of one stream."""
 
     def __init__(self, sequencer: Sequencer, lines: Lines) -> None:
-        self._sequencer, self._lines, self._line = sequencer, lines, lines.all[sequencer.everyone.stream]
+        self._sequencer, self._lines = sequencer, lines
         self._dropped: deque[tuple[_Result, object]] = deque()
         """Those whose refs have gone, each with its twin's token."""
         self._unused: deque[_Result] = deque()
@@ -46,7 +46,7 @@ class Frees:
         """The keys in `Sequencer.freed` that have had their wait."""
 
     def are_pending(self) -> bool:
-        return bool(self._dropped or self._unused or self._placed or self._line.kept or self._sequencer.due)
+        return bool(self._dropped or self._unused or self._placed or self._sequencer.due)
 
     def twin_of(self, ref: Ref, user: int | None) -> Ref:
         """For an entry of the stream `user`, or with None, for the one that makes the result."""
@@ -75,7 +75,6 @@ class Frees:
         """Before an entry joins the line, and before a command is numbered. Fills `Sequencer.due`."""
         while self._dropped:
             self._place(self._dropped.popleft()[0])
-        self._line.let_go()
         while self._unused:
             self._offer(self._unused.popleft())
         if (freed := self._sequencer.freed) or self._placed:

@@ -261,11 +261,16 @@ class Gate:
         shared = queue.streams.shared
         waits, began_s = shared.waits, prepared.waiting_since_s or time.monotonic()
 
-        def enter(is_in_block: bool) -> Any:
-            own = prepared if shared.waits == waits else prepared._replace(waiting_since_s=began_s)
-            return self._enter(own, is_in_block)
+        def enter(brought: Brought, is_in_block: bool) -> Any:
+            since_s = prepared.waiting_since_s if shared.waits == waits else began_s
+            return self._enter(prepared._replace(brought=brought, waiting_since_s=since_s), is_in_block)
 
-        return shared.keep_order(self.sequencer, queue.issue_definitions, prepared.brought, enter)
+        def in_order(brought: Brought) -> Any:
+            return shared.keep_order(
+                self.sequencer, queue.issue_definitions, brought, partial(enter, brought)
+            )
+
+        return queue.past_swaps(in_order, prepared.brought)
 
     def _push(self, prepared: Prepared, payload: Serialized) -> Any:
         """Pushing what is too late to run would make the calls behind it late too."""

@@ -191,10 +191,6 @@ class Line:
         """It needs no lock."""
         return not (first := self.first()) or first.serial > serial
 
-    def let_go(self) -> None:
-        while self.kept and self.is_past(self.kept[0][0]):
-            heapq.heappop(self.kept)
-
     def remove(self, entry: Entry) -> None:
         for each in entry.inputs:
             each.dependents.pop(entry, None)
@@ -205,6 +201,8 @@ class Line:
             del self.entries[entry]
             self.size_bytes -= entry.size_bytes
         entry.forget()
+        while self.kept and self.is_past(self.kept[0][0]):
+            heapq.heappop(self.kept)
 
     def count_withdrawal(self, entry: Entry, reason: Reason) -> None:
         if entry in self.commands:

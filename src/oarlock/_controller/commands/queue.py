@@ -58,21 +58,14 @@ class Captured(NamedTuple):
     """They must go just ahead of it, and not ahead of earlier calls."""
     gate: Gate | None
     time_ns: int
-    again: Callable[[], Captured]
 
 
-def _if_still_current(old: Captured) -> Captured | None:
-    """Its arguments may have changed, so it can only be kept, if its classes' variables have not."""
-    new = old.again()
-    digests = {each and (each.ahead or each.remainder).digest for each in (old.encoded[-1], new.encoded[-1])}
-    if len(digests) > 1:
-        return None
-    # Workers keep a class's latest version, so an older mark would make the next call look like a change.
-    form, payload, refs, pins, _ = old.encoded
-    return new._replace(encoded=(form, payload, refs, [pins, new.encoded[3]], new.encoded[4]), gate=old.gate)
-
-
+_MOST_PUSHES = 3
 _capturing: ContextVar[list[Payload] | None] = ContextVar("oarlock_capturing", default=None)
+
+
+def _digest_of(brought: Brought) -> bytes:
+    return bytes((brought.ahead or brought.remainder).digest)
 
 
 class Streams:
@@ -175,7 +168,9 @@ class CommandQueue:
         self.encoder = Encoder(
             self._define, drop_class, INLINE_BYTES, spec.size, streams.class_users, streams.shared.known
         )
-        self.issue_shared = partial(streams.shared.issue, self.sequencer, self._define)
+        self.issue_shared = partial(
+            self.past_swaps, partial(streams.shared.issue, self.sequencer, self._define)
+        )
         self.positional = partial(self.encoder.positional, Ref)
         is_near = not any(is_far(spec, node.first) for node in spec.nodes)
         self._inline_bytes = INLINE_BYTES
@@ -227,9 +222,9 @@ class CommandQueue:
             return self.command(kind, ranks, fn, args, kwargs, bits)
         except Overtaken:
             captured_ns.set(0)
-            if type(fn) is Captured and not (fn := _if_still_current(fn)):
+            if type(fn) is Captured:
                 raise
-            return self.command(kind, ranks, fn, args, kwargs, bits)
+            return self._command_anew(kind, ranks, fn, args, kwargs, bits)
         except (MemoryError, OSError) as error:
             raise named(error)  # noqa: B904
         finally:
@@ -238,6 +233,38 @@ class CommandQueue:
         if kind == SEND:
             return None
         return self.ref(number, ranks, remote) if remote else Ref(self, number, ranks)
+
+    def _command_anew(self, kind: int, ranks: Ranks, fn: Any, args: Any, kwargs: Any, bits: int) -> Any:
+        """Swaps that keep changing its variables during its push would starve it."""
+        pushes = 0
+        while True:
+            captured = self.capture(ranks, fn, args, kwargs, bits == commands.PUT)
+            try:
+                return self.command(kind, ranks, captured, (), {}, bits)
+            except Overtaken:
+                pushes += (
+                    isinstance(sent := captured.encoded[1], Serialized) and sent.size_bytes > INLINE_BYTES
+                )
+                if pushes == _MOST_PUSHES:
+                    raise
+
+    def past_swaps(self, issue: Callable[..., Any], brought: Brought, *arguments: Any) -> Any:
+        """A captured call goes on with its arguments, if a swap has left its variables as they were."""
+        while True:
+            try:
+                return issue(brought, *arguments)
+            except Overtaken:
+                if not brought.sources:
+                    raise
+                value, ranks, is_value = brought.sources
+                captured_ns.set(0)
+                again = self.capture(self.sets.of(ranks), commands.identity, (value,), {}, is_value)
+                if not (new := again.encoded[4]) or _digest_of(new) != _digest_of(brought):
+                    raise
+                self.issue_definitions(again.definitions)
+                captured_ns.set(again.time_ns)
+                # Workers keep a class's latest version, so an older mark would make the next call a change.
+                brought = new._replace(pins=again.encoded[3])
 
     def using(self, refs: Sequence[Ref], issue: Callable[..., int], *arguments: Any) -> int:
         try:
@@ -278,8 +305,7 @@ class CommandQueue:
                 payload = b"".join(payload)
             elif isinstance(payload, Serialized):
                 payload.copy_small_arrays(INLINE_BYTES)
-        again = partial(self.capture, ranks, fn, args, kwargs, is_value)
-        return Captured((form, payload, refs, pins, brought), definitions, gate, time_ns, again)
+        return Captured((form, payload, refs, pins, brought), definitions, gate, time_ns)
 
     @contextlib.contextmanager
     def postponing(self) -> Iterator[list[Payload]]:

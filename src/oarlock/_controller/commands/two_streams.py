@@ -8,6 +8,7 @@ Where commands wait in lines, *markers* keep the call behind the other's earlier
 from __future__ import annotations
 
 import marshal
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -18,8 +19,24 @@ from oarlock._controller.commands.lines import Entry
 from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, Ref
+from oarlock._controller.commands.sequencer import STEP_PATIENCE_S
+from oarlock._controller.commands.steps import Step
 from oarlock._controller.commands.tickets import MustJoinLine
 from oarlock._protocol.commands import AFTER, CALL, PUT, READS, identity
+
+
+def between_steps(queue: CommandQueue, issue: Callable[[], Ref]) -> Ref:
+    """A wait between two stages can block both. But their step may itself be waiting for the caller."""
+    steps = queue.sequencer.issuers.steps
+    if steps.last and not (steps.callers_step() or queue.streams.exclusive.callers_block):
+        turn = Step(queue, time.monotonic() + STEP_PATIENCE_S)
+        try:
+            with turn:
+                return issue()
+        except (TimeoutError, RuntimeError):
+            if turn.number:
+                raise
+    return issue()
 
 
 class CallOnTwoStreams:

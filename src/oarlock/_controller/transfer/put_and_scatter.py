@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from typing import Any
 
-from oarlock._codec.definitions import Payload
+from oarlock._codec.definitions import Payload, classes_in
 from oarlock._codec.values import Serialized, bundled
 from oarlock._controller.commands.gate import Prepared, Staged
 from oarlock._controller.commands.overtaken import Overtaken, captured_at
@@ -65,17 +65,13 @@ def capture_scatter(
 def _capture_shares(
     queue: CommandQueue, ranks: Ranks, shares: Iterable[Share], keep: bool
 ) -> Callable[[], Ref]:
-    values = [(take(), owners) for take, owners in shares]
-
-    def capture() -> tuple[int, list[Payload], list[Serialized]]:
-        with queue.postponing() as definitions:
-            return time.monotonic_ns(), definitions, [_serialize(queue, *each, bool(keep)) for each in values]
-
-    time_ns, definitions, first = capture()
-    captured = list[Share]()
-    for serialized, (_, owners) in zip(first, values, strict=True):
-        serialized.copy_small_arrays(INLINE_BYTES)
-        captured.append(([serialized].pop, owners))
+    captured, time_ns, named = list[Share](), time.monotonic_ns(), []
+    with queue.postponing() as definitions:
+        for take, owners in shares:
+            serialized = _serialize(queue, take(), owners, bool(keep))
+            serialized.copy_small_arrays(INLINE_BYTES)
+            captured.append(([serialized].pop, owners))
+            named.append((classes_in(serialized), owners))
 
     def define(time_ns: int, due: list[Payload], _pins: object = None) -> None:
         """After a swap, the shares serve only if their classes' variables are the same."""
@@ -83,10 +79,11 @@ def _capture_shares(
             with captured_at(time_ns):
                 queue.issue_definitions(due)
         except Overtaken:
-            again = capture()
-            if any({each.digest for each in due} ^ {each.digest for each in again[1]}):
+            with queue.postponing() as again:
+                time_ns, pins = time.monotonic_ns(), [_serialize(queue, *each, False) for each in named]
+            if any({each.digest for each in due} ^ {each.digest for each in again}):
                 raise
-            define(*again)
+            define(time_ns, again, pins)
 
     def issue() -> Ref:
         queue.send_place()

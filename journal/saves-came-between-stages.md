@@ -1,0 +1,15 @@
+# Saves came between a step's stages
+
+**Found by** an independent check of clients' records, run by a model.
+
+**How it showed.** One thread served a pipeline. Another issued a save, a sum and a save on its own stream. Within a few requests, a cycle of waits ended the generation.
+
+**Cause.** Each save made the serving stream wait in the middle of a step, so one rank waited in `send`, and the other for a sum with it.
+
+**Fix.** A blocking save takes a turn among that stream's steps, as `recover` does, and waits up to 2 s for it.
+
+**Still open.** An `aio` save cannot wait, since later `aio` calls would then overtake it, and change what it saves.
+
+**Cost.** A save can wait for 2 s.
+
+**Test.** `test_saves_around_a_sum_wait_for_a_half_issued_step`.
