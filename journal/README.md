@@ -678,6 +678,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [`status` blamed the controller for a cut host](status-blamed-the-controller.md) | `status` took the earliest ending by each host's own clock. |
 | [`status` showed another session](status-showed-another-session.md) | A name that no host knew was tried as part of an id, even while hosts were unreachable. |
 | [An error that an update caught stopped every restart](a-caught-error-stopped-every-restart.md) | An earlier fix failed an update for every error of its commands, even one that `fn` had handled. |
+| [An update's pool took a request's error](an-updates-pool-took-a-requests-error.md) | A request's thread is one that has been in a `use` block. |
 | [An update took a raised error for a caught one](an-update-took-a-raised-error-for-caught.md) | Only a function that the error reached, and that then returned, has caught it. |
 | [An `async` update lost its task's error](an-async-update-lost-its-tasks-error.md) | An error counted as caught once a task had got it, though nobody read that task. |
 | [A request's `sync` took an update's error](a-requests-sync-took-an-updates-error.md) | On a session that `current()` had never returned, every thread counted as the update's. |

@@ -131,9 +131,10 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         catch_after_a_block_with_a_depth,
     ],
 )
-def test_an_update_fails_with_its_command_though_another_has_seen_the_error(fn):
+@pytest.mark.parametrize("take", [serving, oarlock.Supervisor.current])
+def test_an_update_fails_with_its_command_though_another_has_seen_the_error(fn, take):
     with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
-        touched = serving(supervisor)
+        touched = take(supervisor)
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
             supervisor.update(fn)
         assert serving(supervisor) is not touched and ask(supervisor) == 0
@@ -250,6 +251,19 @@ def test_a_sync_after_a_block_gets_its_own_error_and_leaves_the_updates():
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
             supervisor.update(fail)
     assert [error and error.type_name for error in got] == ["ValueError", None]
+
+
+def test_a_sync_in_a_lasting_pool_of_the_update_leaves_a_requests_error():
+    def fn(model):
+        fail_and_catch(model)
+        pool.submit(model.session.sync).result()
+
+    with oarlock.Supervisor(Model, 1, on_error=id) as supervisor, ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()
+        unread = serving(supervisor).session.call(int, "bad")
+        supervisor.update(fn)
+        with pytest.raises(oarlock.CommandError, match="bad"):
+            unread.get()
 
 
 def test_a_cancelled_update_stops_holding_up_steps():

@@ -26,6 +26,10 @@ def callers_gates() -> tuple[Gate, ...]:
     return tuple(filter(Gate.locked, _inside.get()))
 
 
+def has_been_inside() -> bool:
+    return bool(_inside.get())
+
+
 def note_inside(gate: Gate) -> None:
     _inside.set((*callers_gates(), gate))
 

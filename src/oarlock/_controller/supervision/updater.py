@@ -13,6 +13,7 @@ from typing import Any, Generic, NoReturn, TypeVar
 
 from oarlock._controller.commands.failures import Failure
 from oarlock._controller.session import Session
+from oarlock._controller.supervision.blocks import has_been_inside
 from oarlock._controller.supervision.catches import Catches
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout, Run
@@ -38,15 +39,15 @@ def apply(update: Update, session: Session, value: object) -> None:
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
     has_requests = bool(streams.exclusive.callers_block)
-    older_threads, failures = set(threading.enumerate()), results.failures
+    failures = results.failures
 
     def is_earlier(key: int) -> bool:
         stream, command = split_key(key)
         return command <= earlier.get(stream, 0)
 
     def is_anothers(key: int) -> bool:
-        # An older thread may have left a block, and now be waiting for the commands that it issued there.
-        may_be_a_request = has_requests or threading.current_thread() in older_threads
+        # A request may have left a block, and now be waiting for the commands that it issued there.
+        may_be_a_request = has_requests or has_been_inside()
         return is_earlier(key) != (may_be_a_request and not is_in_fn())
 
     def is_in_fn() -> bool:
