@@ -8,6 +8,8 @@
 
 **Fix.** While nothing serves, such slots belong to the supervisor, and its scheduler renews them. A search only borrows them, and a start that fails hands them back. Holding them cannot deadlock, since nobody else could have them.
 
+**A wrong turn.** At first they were kept after the drain had been undone. A search changes nothing that it borrows, so it could then take no more of that host.
+
 **Cost.** `drain --wait` also waits while the service is down, or is being set up elsewhere. If the draining host itself is cut off, its reservation still lapses.
 
 **Tests.** `test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host` and `test_closing_a_service_that_is_down_empties_its_draining_host`.

@@ -8,6 +8,7 @@
 
 **Fix.** A relay acknowledges nothing until it has reached the store, so the controller knew who had joined all along. If some hosts joined and others did not, all of the latter are blamed, and the store stays.
 Each start then replaces the whole far side. If a host that was already blamed is on the far side again, the store's side has too little room, and is blamed more.
+That happens only once. At first it happened every time, which left a host that could reach nobody the least blamed for ever.
 
 **Cost.** None. Fresh hosts are still chosen blindly, so with two equal racks each start halves the hosts that are wrong.
 

@@ -146,3 +146,26 @@ def test_starts_change_sides_once_the_stores_side_of_a_split_has_no_more_hosts()
         suspects.blame_for_start(Cause.of(oarlock.StoreLost, "cut off").error(""), hosts[0], joins)
     assert tried == ["aXb", "abY", "abZ", "abX"]
     assert min(blame_of(host, suspects) for host in "ab") > max(blame_of(host, suspects) for host in "XYZ")
+
+
+def test_a_host_that_keeps_missing_the_store_gives_way_to_one_that_failed_long_ago():
+    (suspects := Suspects()).add("c", 5)
+    for _ in range(4):
+        hosts = sorted(sorted("abcx", key=lambda host: blame_of(host, suspects))[:3])
+        joins = {host: host != "x" for host in hosts}
+        suspects.blame_for_start(Cause.of(oarlock.StoreLost, "cut off").error(""), hosts[0], joins)
+    assert max("abcx", key=lambda host: blame_of(host, suspects)) == "x"
+
+
+def test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone(tmp_path):
+    failures, path = [], tmp_path / "hosts"
+    options = {"hosts": path, "on_failure": failures.append, "placement_timeout_s": 0.1}
+    with rig.fleet_of(2, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, **options) as supervisor:
+        path.write_text(f"{hosts[0]} slots=1\n{hosts[1]}")
+        first = supervisor.current()
+        path.write_text("\n".join(hosts))
+        cli("drain", hosts[0])
+        os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
+        until(lambda: any(isinstance(each, oarlock.SessionEnded) for each in failures[:-1]), 60)
+        cli("drain", hosts[0], "--undo")
+        until(lambda: supervisor.serving, 30)

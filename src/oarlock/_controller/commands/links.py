@@ -28,7 +28,7 @@ from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import BATCH, FROM_RELAY, RECEIPT, REPLY_CHUNK_BYTES, TURN_BYTES, Ack
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
-from oarlock._protocol.timing import LINK_SILENCE_S, SUSPECT_S, RunningClock, now_s
+from oarlock._protocol.timing import LINK_SILENCE_S, PING_S, SUSPECT_S, RunningClock, now_s
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
 
 _BATCH_S, _CROWDED_BATCH_S = 0.001, 0.005
@@ -72,7 +72,7 @@ class _Host:
     def __init__(self, node: Node, channel: Channel, health: ControllerHealth) -> None:
         self.node, self.channel = node, channel
         self.open, self.is_crowded = True, False
-        self.has_joined = False
+        self.launched_at, self.has_joined = now_s(), False
         """A relay acknowledges nothing until it has reached the store."""
         self.posted_bytes = self.acknowledged_bytes = self.receipted_bytes = 0
         self.written_bytes: int | None = None
@@ -304,8 +304,13 @@ class CommandLinks:
         self.is_any_silent = self._clock.elapsed_s(heard_at) >= _SUSPECT_S
 
     def joins(self) -> dict[str, bool]:
-        """For each host that was launched, whether it has reached the store."""
-        return {host.node.host: host.has_joined for host in self._hosts}
+        """For each host that has had time to say, whether it has reached the store."""
+        due = now_s() - 1.5 * PING_S
+        return {
+            each.node.host: each.has_joined
+            for each in self._hosts
+            if each.has_joined or each.launched_at < due
+        }
 
     def _blame(self, host: _Host, problem: str) -> None:
         self._owner.fault(lost_link(host.node, problem))

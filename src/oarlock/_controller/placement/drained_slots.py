@@ -21,7 +21,7 @@ class DrainedSlots:
             self._are_needed = are_needed
             for each in self.kept:
                 each.poll()
-                if not (are_needed and each.slots):
+                if not (are_needed and each.draining and each.slots):
                     each.close()
             self.kept = frozenset(each for each in self.kept if each.open)
 

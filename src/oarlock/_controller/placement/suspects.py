@@ -29,7 +29,7 @@ class Suspects(set[str]):
         self.saw_split = is_cut and bool(far) and len(near) > 1
         if not self.saw_split:
             self.add(error.host or store_host)  # With no host, the store has not heard from the controller.
-        elif weight := max(blame_of(host, self) for host in far):
+        elif self.isdisjoint(near) and (weight := max(blame_of(host, self) for host in far)):
             for host in near:
                 self.add(host, weight + 1)
         else:
