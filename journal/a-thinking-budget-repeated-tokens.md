@@ -9,7 +9,7 @@
 **Fix.** The state is shown every length of the output exactly once, so that it catches up after any preemption. Each search for a phrase then needs only the end of the output.
 
 **The other options.** Of the fields of `SamplingParams`, seeds were already restored. Penalties, `bad_words` and `min_tokens` read the output's tokens, and grammars and stops live in the engine.
-Watermarks and trace replay need the model runner that is refused. A model that changes on the hub is caught by the weights' checksum. One's own logits processor cannot be checked, and has vLLM's usual duty after a preemption.
+Watermarks and trace replay need the model runner that is refused. One's own logits processor is [replayed too](vllm-state-that-a-request-lost-or-gained.md).
 
 **Cost.** A replay takes one call for each earlier token.
 

@@ -4,6 +4,7 @@ import random
 from types import SimpleNamespace
 
 import torch
+from vllm.v1.sample.logits_processor import MoveDirectionality
 from vllm.v1.sample.thinking_budget_state import ThinkingBudgetStateHolder
 
 from oarlock.vllm._thinking import replay_thinking
@@ -38,3 +39,17 @@ def test_the_same_tokens_are_forced():
         assert answer(seed, True)[0] == tokens, f"seed {seed}"
         forced += tokens != wishes
     assert forced > 250
+
+
+def test_a_request_that_moves_into_a_finished_ones_row_gets_none_of_its_budget():
+    holder = ThinkingBudgetStateHolder(PHRASES, 2, 0, torch.device("cpu"), False)
+    replay_thinking(SimpleNamespace(thinking_budget_state_holder=holder))
+    added = [
+        (row, SimpleNamespace(thinking_token_budget=each), [1, 2], []) for row, each in enumerate([0, None])
+    ]
+    holder.sync_batch(SimpleNamespace(removed=[], added=added, moved=[]))
+    holder.sync_batch(
+        SimpleNamespace(removed=[], added=[], moved=[(1, 0, MoveDirectionality.UNIDIRECTIONAL)])
+    )
+    holder.update_state([[]], None)
+    assert holder.apply_to_logits(torch.eye(6)[[0]], False, None).argmax().item() == 0

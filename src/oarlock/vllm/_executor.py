@@ -25,6 +25,7 @@ from oarlock._os.threads import start_thread
 from oarlock.vllm import _settings
 from oarlock.vllm._health import HealthFlag, extend_health_check
 from oarlock.vllm._scheduler import LOST, Scheduler, log
+from oarlock.vllm._stopping import obey_sigterm
 from oarlock.vllm._worker import Worker
 
 _T = TypeVar("_T")
@@ -229,3 +230,4 @@ def _reply(value: object, as_future: bool) -> Any:
 
 
 extend_health_check(Executor)
+obey_sigterm()

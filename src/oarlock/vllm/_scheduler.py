@@ -12,6 +12,7 @@ from weakref import WeakKeyDictionary
 from vllm.logger import init_logger
 from vllm.v1.core.sched import scheduler
 from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
+from vllm.v1.core.sched.request_queue import create_request_queue
 from vllm.v1.outputs import ModelRunnerOutput
 from vllm.v1.request import RequestStatus
 
@@ -21,13 +22,15 @@ _MAX_LOST_STEPS = 4
 """In a row. A request that itself kills workers must not do so for ever."""
 _MAX_LOST_STEPS_FOR_A_TOKEN = 12
 """A long one begins again on new workers, so it may have good steps before each that kills them."""
+_SHARED_LOST_STEPS = 2
+"""After these a request runs alone until its next token, so that the others take no blame for it."""
 log = init_logger("vllm.oarlock")
 
 
 class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
-        self._has_workers = True
+        self._has_workers = self._suspect_has_room = True
         self._unknown_to_workers: set[str] = set()
         self._lost_at = WeakKeyDictionary[Any, list[int]]()
         """A request's length at each of its lost steps."""
@@ -42,13 +45,36 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         """Without workers, steps are empty. So the engine still hears of aborts and signals."""
         if not self._has_workers:
             return SchedulerOutput.make_empty()
-        step = super().schedule(*args, **kwargs)
+        step = self._schedule_a_suspect(*args, **kwargs) or super().schedule(*args, **kwargs)
         if moved := self._unknown_to_workers & step.scheduled_cached_reqs.resumed_req_ids:
             self._unknown_to_workers -= moved
             step.moved_requests = [
                 (NewRequestData.from_request(request, ()), list(request.output_token_ids))
                 for request in map(self.requests.get, moved)
             ]
+        return step
+
+    def _schedule_a_suspect(self, *args: Any, **kwargs: Any) -> Any:
+        """One that finds no room in the cache takes turns with the running requests, which will free it."""
+        suspects = [
+            request
+            for request, lengths in self._lost_at.items()
+            if lengths.count(request.num_tokens) >= _SHARED_LOST_STEPS and not request.is_finished()
+        ]
+        if not suspects:
+            return None
+        chosen = suspects[:1] if self._suspect_has_room else list(self.running)
+        others, waiting = [each for each in self.running if each not in chosen], self.waiting
+        self.running: list[Any] = [each for each in self.running if each in chosen]
+        self.waiting: Any = create_request_queue(self.policy)
+        for request in chosen:
+            if request not in self.running:
+                waiting.remove_request(request)
+                self.waiting.add_request(request)
+        step = super().schedule(*args, **kwargs)
+        waiting.prepend_requests(self.waiting)
+        self.running, self.waiting = others + self.running, waiting
+        self._suspect_has_room = bool(step.num_scheduled_tokens) or not self._suspect_has_room
         return step
 
     def update_from_output(self, step: Any, output: Any) -> Any:

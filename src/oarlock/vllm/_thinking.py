@@ -6,12 +6,22 @@ So it is shown each earlier length of the output here, exactly once.
 
 from __future__ import annotations
 
+from types import SimpleNamespace
 from typing import Any
 
+from vllm.v1.sample.logits_processor import MoveDirectionality
 from vllm.v1.sample.thinking_budget_state import ThinkingBudgetStateHolder
 
 
 class _Replaying(ThinkingBudgetStateHolder):  # type: ignore[misc]
+    def sync_batch(self, update: Any) -> None:
+        """vLLM leaves a finished request's state to one without a budget that moves into its row."""
+        if update:
+            super().sync_batch(SimpleNamespace(removed=update.removed, added=update.added, moved=()))
+            for move in update.moved:
+                replaced = () if move[2] == MoveDirectionality.SWAP else [move[1]]
+                super().sync_batch(SimpleNamespace(removed=replaced, added=(), moved=[move]))
+
     def _update_think_state(self, state: dict[str, Any]) -> None:
         tokens = state["output_tok_ids"]
         self._find_last_sequence_index = _find_at_end

@@ -23,6 +23,7 @@ from vllm.v1.worker import cpu_worker, gpu_input_batch, worker_base  # noqa: F40
 import oarlock
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock.vllm._communicator import connect
+from oarlock.vllm._processors import adapters_of, replay_requests
 from oarlock.vllm._thinking import replay_thinking
 from oarlock.vllm._weights import load_and_checksum
 
@@ -60,6 +61,8 @@ class Worker:
         """Even in eager mode, vLLM compiles some functions at first use, and again for a size of one."""
         params = SamplingParams(seed=0, top_p=0.9, repetition_penalty=1.1, logprobs=1)
         replay_thinking(self._runner.input_batch)  # Only now, since the cache's set-up may replace that.
+        for adapter in adapters_of(self._runner.input_batch):
+            replay_requests(adapter, self._runner.input_batch.vocab_size)
         for lengths in _warm_up_lengths(self._runner), [1]:
             step, end = SchedulerOutput.make_empty(), SchedulerOutput.make_empty()
             for index, length in enumerate(lengths):
@@ -95,12 +98,15 @@ class Worker:
     def _sample(self, grammar: Any) -> Any:
         """A seeded request draws once for each token, and never part way through its prompt.
 
-        vLLM would draw there and then rewind, which a CPU's generator cannot do.
+        vLLM would draw there and then rewind, which a CPU's generator cannot do. Nor can a request's own
+        logits processor.
         """
-        generators, is_partial = self._runner.input_batch.generators, self._runner.discard_request_mask.np
-        resting = {row: generators.pop(row) for row in list(generators) if is_partial[row]}
+        batch, is_partial = self._runner.input_batch, self._runner.discard_request_mask.np
+        tables = [batch.generators, *(each.req_info for each in adapters_of(batch))]
+        resting = [{row: table.pop(row) for row in list(table) if is_partial[row]} for table in tables]
         output = self._worker.sample_tokens(grammar)
-        generators.update(resting)
+        for table, rows in zip(tables, resting, strict=True):
+            table.update(rows)
         return output
 
     def _adopt(self, request: Any, output_tokens: list[int]) -> None:
