@@ -581,3 +581,13 @@ def test_a_hub_may_keep_the_tokenizer_in_another_folder_than_the_weights(smol, t
 def test_more_workers_than_heads_are_refused(smol):
     with pytest.raises(BadInput, match="1 to 9 workers, not 10"), supervise(smol, Settings(workers=10)):
         pass
+
+
+def test_a_text_that_meets_a_frozen_replica_keeps_its_limit_on_waiting(llama):
+    async def main():
+        async with running(llama[0], workers=2) as (_, supervisor):
+            os.kill(workers_of(supervisor).session.members[1].pid, signal.SIGSTOP)
+            with pytest.raises(Full):
+                await read(Engine(supervisor, 2, ()).generate(*TEXTS[SHORT], Sampling()))
+
+    asyncio.run(main())

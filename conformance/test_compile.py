@@ -250,3 +250,11 @@ def test_compiled_code_sees_the_globals_of_what_its_argument_makes(argument, use
         for slope in range(calls):
             own["SLOPE"] = torch.tensor(float(slope))
             assert session.call(kept, own["fn"], torch.ones(1)).get().item() == slope
+
+
+def test_a_compiled_function_is_refused_with_its_remedy():
+    def double(x):
+        return 2 * x
+
+    with oarlock.Session(1) as session, pytest.raises(TypeError, match=r"call torch\.compile in a command"):
+        session.call(torch.compile(double, backend="eager"), 1)

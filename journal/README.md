@@ -658,6 +658,12 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Text in bfloat16 after a fault](bfloat16-text-after-a-fault.md) | A fault changes it just as vLLM's own preemption or batching does. |
 | [Two wrong limits of the vLLM executor](two-limits-of-the-vllm-executor.md) | The warm-up fits small batches, and lost steps count only when they are in a row. |
 | [A thinking budget repeated tokens](a-thinking-budget-repeated-tokens.md) | vLLM's state for a budget is replayed from a request's tokens. |
+| [State in vLLM that a request lost, or got from another](vllm-state-that-a-request-lost-or-gained.md) | A logits processor is replayed, and a finished request's budget is cleared. |
+| [One vLLM request failed its neighbours](one-vllm-request-failed-its-neighbours.md) | After two lost steps a request runs alone. |
+| [A vLLM server outlived SIGTERM](a-vllm-server-outlived-sigterm.md) | It stops while it loads, and ends its open streams. |
+| [A pipeline schedule kept its failed step](a-schedule-kept-its-failed-step.md) | A step that raises clears its losses and receives. |
+| [A compiled function failed with no remedy](a-compiled-function-had-no-remedy.md) | The error says to compile in a command. |
+| [A chat request lost its limit on waiting](a-chat-request-lost-its-limit.md) | It keeps `--max-wait` until a step of its own has succeeded. |
 | [An answer left healthy workers, and failed](an-answer-left-healthy-workers.md) | A chat answer moves only once it holds another replica with its weights. |
 | [The examples trusted a file's date](the-examples-trusted-a-files-date.md) | The chat server checks digests at each load, and GPT-2 after any change to a file. |
 | [A handler that sets a flag lost its save](a-flag-handler-lost-its-save.md) | The limit on a held signal spares a handler whose code only sets a flag. |

@@ -45,10 +45,12 @@ class Text:
     sampling: Sampling
     end_tokens: frozenset[int]
     start_by: float
-    """On the monotonic clock. Infinite once the workers have begun on it."""
+    """On the monotonic clock. Infinite once the workers have begun on it, or it has lost them."""
     output: asyncio.Queue[int | None] = field(default_factory=asyncio.Queue)
     is_complete: bool = False
     failed_steps: int = 0
+    has_begun: bool = False
+    """Whether any of its steps has succeeded."""
 
     @property
     def is_new(self) -> bool:
@@ -159,6 +161,7 @@ class Batch:
         for start, end in missing_pieces(len(text.tokens), found):
             row = entry.row(start, end)._replace(restored=restored)
             entry.advance(row, await self._prefill_in_time(stream, row, text))
+            text.has_begun = True
             text.start_by, restored, stream = math.inf, [], self._workers.long_prompts
 
     async def _prefill_in_time(self, stream: oarlock.Stream, row: Row, text: Text) -> Result:

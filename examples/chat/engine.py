@@ -57,11 +57,12 @@ class Engine:
             _abandon(writing)
 
     async def _write(self, text: Text) -> None:
-        prompt_length, checkpoint = len(text.tokens), None
+        prompt_length, checkpoint, start_by = len(text.tokens), None, text.start_by
         while not text.is_complete:
+            patience_s = math.inf if text.has_begun else max(start_by - time.monotonic(), 0)
             try:
                 async with contextlib.AsyncExitStack() as block:
-                    use = self._supervisor.use(timeout_s=min(text.patience_s, PATIENCE_S))
+                    use = self._supervisor.use(timeout_s=min(patience_s, PATIENCE_S))
                     replica = await block.enter_async_context(use)
                     if len(text.tokens) > prompt_length and replica.workers.checkpoint is not checkpoint:
                         raise Unavailable("its workers were lost, and the others have different weights")
@@ -69,7 +70,7 @@ class Engine:
                     while replica and not text.is_complete:
                         replica = await self._try_on(replica, block, text, prompt_length)
             except SET_UP_ERRORS as error:
-                refusal = Full if text.is_new and isinstance(error, TimeoutError) else Unavailable
+                refusal = Full if not text.has_begun and isinstance(error, TimeoutError) else Unavailable
                 raise refusal(f"no workers are ready: {error}") from error
             await self._wait_if_displaced(text)
 

@@ -224,8 +224,9 @@ def test_a_close_cancels_no_pool_job_that_a_task_awaits(pool_type, on_a_stream, 
     assert len(list(tmp_path.glob("*/cleaned up"))) == 5
 
 
-def test_a_process_pool_that_ends_as_the_exit_wakes_it_costs_no_threads_work(tmp_path):
-    def begin():
+@pytest.mark.parametrize("starts_in_the_exit", [False, True])
+def test_a_process_pool_that_ends_as_the_exit_wakes_it_costs_no_threads_work(tmp_path, starts_in_the_exit):
+    def start_pool(pools):
         (pool := ProcessPoolExecutor(1)).submit(int).result()
         manager = pool._executor_manager_thread
         pipe = manager.thread_wakeup._writer
@@ -236,12 +237,16 @@ def test_a_process_pool_that_ends_as_the_exit_wakes_it_costs_no_threads_work(tmp
             manager.join(2)
             os.write(descriptor, data)
 
-        def save(_pool):
-            threading.main_thread().join()
-            (tmp_path / "saved").touch()
-
         pipe._send = write_late
-        threading.Thread(target=save, args=[pool]).start()
+        pools.append(pool)
+
+    def save(_pools):
+        threading.main_thread().join()
+        (tmp_path / "saved").touch()
+
+    def begin():
+        threading.Thread(target=save, args=[pools := []]).start()
+        threading._register_atexit(start_pool, pools) if starts_in_the_exit else start_pool(pools)
 
     with oarlock.Session(1) as session:
         session.call(begin).get()

@@ -38,6 +38,10 @@ _REDUCERS: dict[type, Callable[[Any], Any]] = cloudpickle_reducers() | {
 _REDUCERS_BY_ID = {id(kind): reducer for kind, reducer in _REDUCERS.items()}
 _LETTERS = {type(np.dtype(letter)): letter for letter in "?bhilqBHILQefdgFDG"}
 """Much quicker to pickle than their dtypes."""
+_COMPILED = (
+    "a function that torch.compile has wrapped cannot be sent: "
+    "call torch.compile in a command, or move the function to a module"
+)
 _SINGLETON_CLASSES = frozenset(name for _, name in SINGLETONS)
 
 
@@ -143,6 +147,8 @@ class Pickler(pickle.Pickler):
         may_have_name = callable(value) or issubclass(kind, ModuleType) or kind.__name__ in _SINGLETON_CLASSES
         if may_have_name and (name := name_of(value)):
             return self.reduce_name(value, name)
+        if kind.__name__ == "DynamoTLS":  # Only a compiled function refers to it.
+            raise TypeError(_COMPILED)
         if kind is ModuleType:
             return _reduce_unnamed_module(value)
         if reducer := _REDUCERS_BY_ID.get(id(kind)):

@@ -27,8 +27,10 @@ def _keep_pools_pipes_open() -> None:
 
     A pool that ends just then closes that pipe. The write would raise, and no thread would be waited for.
     """
-    wakeups = getattr(sys.modules.get("concurrent.futures.process"), "_threads_wakeups", {})
-    for each in list(wakeups.values()):
+    module = sys.modules.get("concurrent.futures.process")
+    if kind := getattr(module, "_ThreadWakeup", None):  # For a pool that starts in the next moment.
+        kind.close = lambda wakeup: setattr(wakeup, "_closed", True)
+    for each in list(getattr(module, "_threads_wakeups", {}).values()):  # One may be in `close` already.
         each._reader.close = each._writer.close = lambda: None
 
 
