@@ -73,6 +73,32 @@ def test_scripts_have_time_to_save_after_the_loss_of_their_relay(tmp_path, fault
     assert saves(tmp_path, source, strike_relay) == ["saved0", "saved1"]
 
 
+def test_a_script_that_dies_of_the_ending_runs_its_handler_first(tmp_path):
+    """The frozen relay stands for one that is slower to send the signal than the script is to fail."""
+    source = """
+        import oarlock
+        signal.signal(signal.SIGTERM, lambda *_: (note("saved"), sys.exit(143)))
+        time.sleep(1)
+        note("ready")
+        while True:
+            oarlock.barrier()
+            time.sleep(0.01)
+    """
+
+    def freeze_relay(command):
+        os.kill(named(command.pid, "oarlock-relay"), signal.SIGSTOP)
+
+    assert saves(tmp_path, source, freeze_relay) == ["saved0", "saved1"]
+
+
+def test_a_sigterm_that_reaches_the_relay_but_no_script_is_passed_on(tmp_path):
+    def stop_some(command):
+        for pid in named(command.pid, "oarlock-relay"), command.pid:
+            os.kill(pid, signal.SIGTERM)
+
+    assert saves(tmp_path, AWAIT_STOP + "        note('saved')", stop_some) == ["saved0", "saved1"]
+
+
 @pytest.mark.parametrize("leave", ["sys.exit", "os._exit"])
 def test_a_rank_may_send_its_part_and_exit_with_the_signals_status(tmp_path, leave):
     source = f"""{AWAIT_STOP}

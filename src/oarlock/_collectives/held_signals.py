@@ -26,6 +26,7 @@ _Handler: TypeAlias = Callable[[int, FrameType | None], object]
 _OnInterrupt: TypeAlias = Callable[[str, BaseException], object]
 _held: dict[int, tuple[_Handler, float]] = {}
 """With the time at which each came. Only the main thread changes it."""
+last_came_at: dict[int, float] = {}
 survived: set[int] = set()
 """The signals whose handlers have returned, as one that only sets a flag does."""
 
@@ -63,7 +64,8 @@ def holding_signals(
 
 def run_or_hold(handler: _Handler, number: int, frame: FrameType | None) -> None:
     """Stands in for every handler of a worker."""
-    _run_or_hold(handler, time.monotonic(), number, frame)
+    last_came_at[number] = now = time.monotonic()
+    _run_or_hold(handler, now, number, frame)
 
 
 def held_longer_than(limit_s: float) -> set[int]:

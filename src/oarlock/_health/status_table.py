@@ -34,7 +34,7 @@ EXIT_AT_NS = 3
 REPLIES_OWED_NS = 4
 """Since when the relay has waited for bytes that a worker has written to it, or zero."""
 STOP_REQUESTED = 7
-"""Whether `oarlock run` has passed a signal on to the scripts."""
+"""The signal that `oarlock run` has passed on to the scripts, or zero."""
 CORES, SPIN_PRICE = 8, 9
 """How many cores the host may use now. Unless the price is zero, a worker spins for one part in so many."""
 IS_STOLEN = 10
@@ -58,6 +58,8 @@ _STORE_SINCE_NS, _STORE_LOOKED_NS, _STORE_BEATS = range(42, 45)
 """Of the process: the `Silence` of its oldest request to the store. The first is zero if there is none."""
 ASIDE_COLLECTIVE_NS, HAS_ASIDE, IN_COLLECTIVE = range(45, 48)
 """The first two are about threads that the command does not wait for."""
+IS_SIGNALLED = 55
+"""Of a script: whether the relay, which may write this too, or the worker has sent it a signal to stop."""
 PUSH_IS_STARVED = 48
 """Of the process: `WorkerReport.starves_a_push`."""
 SCRIPT_HAS_ENDED = 49

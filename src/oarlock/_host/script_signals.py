@@ -13,7 +13,7 @@ import signal
 from collections.abc import Callable, Mapping
 from pathlib import Path
 
-from oarlock._health.status_table import RUNS_ALONE, STOP_REQUESTED, ScriptStage, StatusTable
+from oarlock._health.status_table import IS_SIGNALLED, RUNS_ALONE, STOP_REQUESTED, ScriptStage, StatusTable
 from oarlock._host.containment import descendants
 from oarlock._io.loop import Loop
 from oarlock._os.process_stat import is_plain_fork
@@ -49,7 +49,7 @@ class ScriptSignals:
     def pass_on(self, number: bytes) -> None:
         """A signal that the command got."""
         if len(number) == 1 and number[0] in signal.valid_signals():
-            self._table.head[STOP_REQUESTED], self._number = 1, number[0]
+            self._table.head[STOP_REQUESTED] = self._number = number[0]
             self._loop.after(_LAST_CALL_S, self.warn_programs)
             for pid, rank in self._ranks.items():
                 if self._stage(rank) < ScriptStage.FINALIZING:
@@ -85,11 +85,15 @@ class ScriptSignals:
         self._told.add(pid)
         if number == signal.SIGTERM and now_s() < self._job_stopped_s + _SAME_STOP_S:
             return
+        if (rank := self._ranks.get(pid)) is not None:
+            if (words := self._table.row(rank, 0).words)[IS_SIGNALLED]:
+                return
+            words[IS_SIGNALLED] = 1
         with contextlib.suppress(OSError):
             os.kill(pid, number)
 
     def note_sigterm(self, *_: object) -> None:
-        """The relay's handler. Whoever signals it is stopping the whole job, and signals the scripts too."""
+        """The relay's handler. Whoever signals it probably signals the scripts too, and each can tell."""
         self._job_stopped_s = now_s()
 
 

@@ -25,7 +25,7 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._os.thread_sleeps import is_parked
 from oarlock._protocol.timing import PING_S, SCRIPT_EXIT_S, now_ns
-from oarlock._worker.script_orphan import RelayStandIn
+from oarlock._worker.relay_stand_in import RelayStandIn
 from oarlock.errors import SessionEnded, WorkerStuck
 
 _REQUESTS_TO_STOP = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT}
@@ -70,7 +70,10 @@ def watch_script(health: StreamHealth, stand_in: RelayStandIn) -> None:
         words[ALL_BLOCKED_NS] = (words[ALL_BLOCKED_NS] or now_ns()) if is_hopeless else 0
         with contextlib.suppress(SessionEnded):
             _fail_a_call_that_holds_up_a_stop(health)
-    stand_in.await_loss()
+        stand_in.look()
+    while True:
+        stand_in.look()
+        time.sleep(PING_S)
 
 
 def _fail_a_call_that_holds_up_a_stop(health: StreamHealth) -> None:

@@ -41,8 +41,8 @@ from oarlock._os.threads import start_thread
 from oarlock._torch import registration
 from oarlock._torch.group_streams import GroupStreams
 from oarlock._worker.open_files import flush_files
+from oarlock._worker.relay_stand_in import RelayStandIn
 from oarlock._worker.script_input import take_input
-from oarlock._worker.script_orphan import RelayStandIn
 from oarlock._worker.script_watch import watch_script
 from oarlock._worker.shutdown import exit_normally
 from oarlock.errors import SessionEnded
@@ -72,7 +72,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     vars(sys).update(__stdout__=sys.stdout, __stderr__=sys.stderr)  # Or wrapping one anew would close it.
     if script.offered_input is not None:
         take_input(script.offered_input)
-    start_thread("oarlock-script", watch_script, health, RelayStandIn(health))
+    start_thread("oarlock-script", watch_script, health, stand_in := RelayStandIn(health))
     streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()
     if not script.keep_gloo:
@@ -85,7 +85,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
         signal.signal(signal.SIGINT, signal.default_int_handler)
     if str(getattr(signal.getsignal(signal.SIGHUP), "__module__", "")).startswith("oarlock."):
         signal.signal(signal.SIGHUP, signal.SIG_DFL)
-    status = _run(script, health)
+    status = _run(script, health, stand_in)
     # Within the command, so that threads and exit handlers can use collectives.
     try:
         join_threads()
@@ -190,11 +190,16 @@ def _stay_after_exit(health: StreamHealth, *, at_once: bool) -> None:
     _native.stay_after_exit(*shown, ended, health.command, ScriptStage.GONE, at_once)
 
 
-def _run(script: Script, health: StreamHealth) -> int:
+def _run(script: Script, health: StreamHealth, stand_in: RelayStandIn) -> int:
     """Does what the interpreter does with a script, and returns the exit status."""
     try:
         try:
-            _run_as_main(script)
+            try:
+                _run_as_main(script)
+            except Exception:
+                if health.cause and health.is_original:
+                    stand_in.before_dying_of_the_ending()
+                raise
         except SystemExit:
             raise
         except BaseException as error:
