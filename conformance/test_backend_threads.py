@@ -79,6 +79,18 @@ def test_autograds_own_thread_works_for_the_command_that_began_the_pass():
             assert stream.call(step).gather() == [[2, 2]] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=oarlock.CollectiveMismatch, reason="that pass stores an empty context")
+def test_a_pass_that_begins_on_autograds_own_thread_may_sum():
+    def nest(depth):
+        with torch.enable_grad():
+            x = torch.ones(1, requires_grad=True)
+            x.register_hook(lambda _: nest(depth - 1) if depth else oarlock.barrier())
+            (2 * x).backward()
+
+    with oarlock.Session(1, preload=["torch"]) as session:
+        assert session.call(nest, 70).gather() == [None]
+
+
 def test_a_futures_callback_may_sum_while_its_command_is_ending(torch_session):
     def step():
         permit, store, x = oarlock._native.current_permit.get(), oarlock.store(), torch.ones(1)

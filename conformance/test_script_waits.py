@@ -30,6 +30,18 @@ HANGS = {
         "torch.futures.wait_all([future(), future()]) if rank else dist.recv(x, 1)",
         CYCLE,
     ),
+    "callbacks on each other's groups": (
+        """
+groups, both = [dist.new_group(), dist.new_group()], threading.Barrier(2)
+rank and dist.barrier()
+for group, other in zip(groups, groups[::-1]):
+    started = dist.all_reduce(torch.ones(1), group=group, async_op=True).get_future()
+    rank or started.then(lambda _, other=other: (both.wait(), dist.all_reduce(x, group=other)))
+rank or dist.barrier()
+time.sleep(600)
+""",
+        "callbacks that waited for each other",
+    ),
     "a backward pass": ("backward() if rank else dist.recv(x, 1)", CYCLE),
     "a sum, after an isend": ("dist.isend(big, 0) if rank == 1 else dist.all_reduce(x)", "had finished its"),
     "a backward pass, after an isend": (

@@ -654,6 +654,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Scripts lost their saves at a stop](scripts-lost-their-saves-at-a-stop.md) | Four ways in which `oarlock run` lost what torchrun keeps. |
 | [A script's child was killed without a signal](a-scripts-child-was-killed-unwarned.md) | It gets one, and 30 s, where it would have been killed. Partly open. |
 | [A lost relay cost its scripts their saves](a-lost-relay-cost-its-scripts-their-saves.md) | A script signals itself, and the agent, the template and the command wait. |
+| [Healthy work that still ends](endings-that-were-left.md) | Open: a thread that outlives its command, and a lack of memory on Kubernetes. |
 | [A script failed before its SIGTERM came](a-script-failed-before-its-sigterm.md) | It waits for the signal, or sends its own. |
 | [Handlers that can still lose a save](handlers-that-can-still-lose-a-save.md) | Open: a handler beside another stream's sum, and one that calls a helper behind a native call. |
 | [Text in bfloat16 after a fault](bfloat16-text-after-a-fault.md) | A fault changes it just as vLLM's own preemption or batching does. |

@@ -8,6 +8,9 @@
 search for a script's hangs sees nothing.
 
 **Not attempted.** A collective could wait only for the earlier collectives, and not for their callbacks. But those may start collectives on the same group, and their order would then
-differ between ranks, which could pair the wrong sums. A hang is the smaller fault.
+differ between ranks, which could pair the wrong sums. An ending is the smaller fault.
+
+**It is now reported.** A callback that waits for another queue notes that, and ends the generation at once if those waits lead back to it. That needs no timer, and costs other waits nothing.
+The test is the case of callbacks in conformance/test_script_waits.py.
 
 **Test.** A case of `test_a_script_that_runs_under_torchrun` in conformance/test_open_backend.py, an expected failure.

@@ -330,3 +330,14 @@ def test_a_command_hears_that_a_failed_commands_thread_was_refused():
         assert session.call(start, *queues).fetch().exception()
         if session.call(ask, *queues).fetch().exception().type_name == "Empty":
             raise TimeoutError
+
+
+@pytest.mark.xfail(
+    strict=True, raises=oarlock.CollectiveMismatch, reason="only a command's number pairs calls"
+)
+def test_a_session_outlives_a_thread_that_sums_after_its_command():
+    with oarlock.Session(1) as session:
+        requests, answers = session.call(queue.Queue), session.call(queue.Queue)
+        session.send(lambda asked, told: on_a_thread(lambda: told.put(total(asked.get()))), requests, answers)
+        session.send(queue.Queue.put, requests, 1)
+        assert session.call(queue.Queue.get, answers).get() == 1

@@ -5,6 +5,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+import pytest
 import yaml
 
 import oarlock
@@ -71,3 +72,11 @@ def test_a_pod_is_empty_before_it_stops_and_its_request_is_not_cut_short(tmp_pat
             with supervisor.use() as session:
                 assert (hosts_of(session), session.call(oarlock.rank).gather()) == ([spare.host] * 2, [0, 1])
     assert failures == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unprivileged pod cannot make cgroups")
+def test_a_worker_is_outside_the_cgroup_that_dies_with_its_agent():
+    """The kubelet has the kernel kill a container's whole cgroup when one process runs out of memory."""
+    with agent("--slots=1") as host, oarlock.Session(1, hosts=[host.host]) as session:
+        pids = host.pid, session.members[0].pid
+        assert len({Path(f"/proc/{pid}/cgroup").read_text() for pid in pids}) == 2

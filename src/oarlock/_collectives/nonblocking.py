@@ -29,13 +29,19 @@ from oarlock._io.byte_stream import SLICE_S
 from oarlock._native import Permit, current_permit
 from oarlock._os.threads import start_thread
 from oarlock._os.timer import Timer
-from oarlock.errors import SessionEnded
+from oarlock.errors import SessionEnded, WorkerStuck
 
 _PROMPT_S = 0.001
 """A wait that begins this soon after its operation started is prompt."""
 _AT_ONCE_NS, _DEFERRED_NS = 1, 5_000_000
 waiting_with_timeout: set[int] = set()
 """The threads that will go on, whether or not their requests complete."""
+_callbacks_waits: dict[int | None, tuple[Driver, Request]] = {}
+"""By thread."""
+_CYCLE = (
+    "had futures' callbacks that waited for each other, since each used the other's process group: "
+    "start those collectives after a wait(), outside callbacks"
+)
 
 
 class Request:
@@ -242,12 +248,29 @@ class CollectiveQueue:
             request.sleep(timeout_s)
             return request.done
         self.driver.drive(request)
-        while not request.done:
-            request.sleep(SLICE_S)
-            if not request.done and not is_daemon():
-                self._health.is_daemons_work = False
-            self._health.check()
+        try:
+            while not request.done:
+                request.sleep(SLICE_S)
+                if not request.done and not is_daemon():
+                    self._health.is_daemons_work = False
+                if _running.queue and self._closes_a_cycle(request):
+                    self._health.fail(_CYCLE, WorkerStuck)
+                self._health.check()
+        finally:
+            if _callbacks_waits:
+                _callbacks_waits.pop(threading.get_ident(), None)
         return True
+
+    def _closes_a_cycle(self, request: Request) -> bool:
+        """For a callback of another queue, which holds that one up for as long as it waits here."""
+        me, chain = threading.get_ident(), list[tuple[Driver, Request, int | None]]()
+        _callbacks_waits[me] = self.driver, request
+        thread: int | None = me
+        while len(chain) < len(_callbacks_waits) and (wait := _callbacks_waits.get(thread)):
+            chain.append((*wait, thread := wait[0].owner))
+            if thread == me:  # Any of them may have moved on since it was read.
+                return all(driver.owner == owner and not awaited.done for driver, awaited, owner in chain)
+        return False
 
     def drain(self) -> None:
         """Finishes the tasks that come before a collective which the caller is about to start."""
