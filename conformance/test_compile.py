@@ -258,3 +258,14 @@ def test_a_compiled_function_is_refused_with_its_remedy():
 
     with oarlock.Session(1) as session, pytest.raises(TypeError, match=r"call torch\.compile in a command"):
         session.call(torch.compile(double, backend="eager"), 1)
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="torch's vmap takes no symbolic number")
+def test_kept_compiled_code_may_vmap_an_argument_whose_global_changes():
+    script = {"__name__": "__main__"}
+    scaled = eval("lambda x: x * factor", script)
+    with oarlock.Session(1) as session:
+        kept = session.call(lambda: torch.compile(lambda fn, x: torch.vmap(fn)(x), backend="eager"))
+        for factor in (2, 3):
+            script["factor"] = factor
+            assert session.call(kept, scaled, torch.ones(1)).get().item() == factor

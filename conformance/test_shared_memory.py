@@ -85,3 +85,10 @@ def test_views_may_be_fetched_in_inference_mode(session):
         whole, row = session.put(VIEWS["a row"](torch.zeros(2, 2))).get()
         row.add_(1)
     assert whole.tolist() == [[0, 0], [1, 1]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="torch pickles each with its own storage")
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_quantized_tensors_that_overlap_arrive_so(session):
+    whole = torch.quantize_per_tensor(torch.ones(2, 2), 1.0, 0, torch.qint8)
+    assert session.call(lambda whole, row: whole.data_ptr() == row.data_ptr(), whole, whole[0]).get()

@@ -23,6 +23,8 @@ Another library that copies on write over NumPy arrays would need the same.
 
 An independent check of this fix, run by a model, found that an `aio` call borrowed 16 KB of views because their envelope had 8 MB. Views of up to 1 MiB are now copied as they are pickled.
 
+**Still open, and not tried.** Quantized tensors are left to torch's own pickling, and so arrive apart (`test_quantized_tensors_that_overlap_arrive_so`).
+
 **Refused instead:** overlapping arrays of objects, which are pickled item by item, and views whose envelope is far larger than they are, such as a row and a column of a huge matrix.
 
 **Cost.** A block with overlaps has a new flag, which 0.7.0 cannot read; other blocks are the same bytes. Overlapping views arrive with gaps, where they were dense, and bytes between them may travel too.
