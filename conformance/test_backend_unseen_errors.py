@@ -6,6 +6,8 @@ import torch.distributed as dist
 import torch.distributed._functional_collectives as functional
 
 import oarlock
+from tests.support.processes import until
+from tests.support.work import Gate
 
 
 def fail_on_rank_1():
@@ -129,3 +131,26 @@ def test_a_sharded_model_whose_backward_pass_was_refused_trains_only_after_a_res
         session.send(lambda model: model.reset_iter_state(), model)
         for _ in range(2):
             assert session.call(step, model).get() == pytest.approx(step(layers()))
+
+
+def test_a_refusal_bars_no_model_that_another_stream_is_training(session, tmp_path):
+    def pause_in_backward(model):
+        def add_pause(module, inputs, output):
+            output.register_hook(lambda _: gates[oarlock.rank()].wait())
+
+        model[0].register_forward_hook(add_pause)
+        return shard(model)
+
+    gates, other = [Gate(tmp_path / str(rank)) for rank in range(2)], session.stream()
+    with session.busy(120):
+        loss = session.call(forward, model := session.call(layers, shard))
+        session.sync()
+        paused = other.call(step, healthy := other.call(layers, pause_in_backward))
+        until(lambda: all(each.reached for each in gates), 120)
+        failed = session.call(fail_on_rank_1)
+        refused = session.call(lambda loss, _: loss.backward(), loss, model).fetch().exception()
+        assert failed.fetch().exception() and isinstance(refused.exception, oarlock.CollectiveRefused)
+        session.call(oarlock.barrier).gather()  # The workers now know that the error was seen.
+        for each in gates:
+            each.open()
+        assert paused.get() == other.call(step, healthy).get() == pytest.approx(step(layers()))

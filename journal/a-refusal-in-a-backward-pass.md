@@ -14,6 +14,9 @@ which torch's own leaves where `zero_grad` does not look. DDP's error is matched
 
 The second barred only backward passes. A test showed that FSDP takes the next forward pass for a recomputation, and then runs none of its backward hooks.
 
-**Cost.** Such a program needs one more call. A model that another stream has in a backward pass at that moment is barred too.
+**Cost.** Such a program needs one more call.
+
+At first a model that another stream had in a backward pass was barred too, as an independent check of the clients, run by a model, saw from the code. A pass now notes its thread.
+The test is `test_a_refusal_bars_no_model_that_another_stream_is_training`.
 
 **Tests.** `test_a_sharded_model_whose_backward_pass_was_refused_trains_only_after_a_reset` and `test_a_refused_step_of_a_parallel_model_says_so_and_can_be_issued_again`.

@@ -4,17 +4,30 @@ from __future__ import annotations
 
 import functools
 import sys
+import threading
 from typing import Any
 
 _AT_EACH_LAYER = "_register_root_post_backward_final_callback"
+SHARDING_MODULE = "torch.distributed.fsdp._fully_shard._fsdp_state"
+
+
+def note_backward_threads(module: Any) -> None:
+    if original := getattr(cls := getattr(module, "FSDPState", None), _AT_EACH_LAYER, None):
+
+        def at_each_layer(state: Any) -> Any:
+            if not (_is_unfinished(state) or module.torch.compiler.is_compiling()):
+                state._state_ctx.oarlock_thread = threading.get_ident()
+            return original(state)
+
+        setattr(cls, _AT_EACH_LAYER, at_each_layer)
 
 
 def bar_unfinished_backward_passes(text: str) -> None:
-    """Each model that is part-way through one raises that in later passes, until `reset_iter_state()`."""
+    """Each model that this thread has left part-way raises that in later passes, until its reset."""
     if "torch.distributed.fsdp" not in sys.modules:
         return
     for reference in list(sys.modules["torch.distributed._composable_state"]._module_state_mapping.values()):
-        if _is_unfinished(state := reference()) and _AT_EACH_LAYER not in vars(state):
+        if _is_unfinished(state := reference()) and _began_here(state) and _AT_EACH_LAYER not in vars(state):
             setattr(state, _AT_EACH_LAYER, functools.partial(_refuse, text))
             state._reset_iter_state = functools.partial(_reset, state)
             # It would take a forward pass for a recomputation, and add no hooks for the backward one.
@@ -26,6 +39,10 @@ def bar_unfinished_backward_passes(text: str) -> None:
 
 def _is_unfinished(state: Any) -> bool:
     return getattr(getattr(state, "_state_ctx", None), "post_backward_final_callback_queued", False)
+
+
+def _began_here(state: Any) -> bool:
+    return getattr(state._state_ctx, "oarlock_thread", None) in (None, threading.get_ident())
 
 
 def _refuse(text: str, *_: object) -> None:
