@@ -140,13 +140,55 @@ def test_no_sum_joins_a_step_of_which_one_part_has_lost_its_input(gate):
         refused(session.call(weights, model))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the controller tells other streams")
-def test_a_sum_that_another_stream_got_before_the_controller_heard_of_a_failed_swap_mixes_nothing(gate):
-    with quiet(2) as session:
-        model = session.put({"weight": 1})
+def follow(session, stream, by):
+    """Orders that stream's next commands after all of the session's so far."""
+    if by == "a result":
+        stream.send(id, session.call(int))
+    else:
+        with session.exclusive():
+            session.send(int)
+
+
+@pytest.mark.parametrize("serve", [total, pass_value])
+@pytest.mark.parametrize(("layout", "by"), [("auto", "a result"), ("auto", "a block"), ("hosts", "a result")])
+def test_a_sum_that_another_stream_got_before_the_controller_heard_of_a_failed_swap_mixes_nothing(
+    gate, layout, by, serve
+):
+    with quiet(2, layout) as session:
         session.send(gate.wait)
+        session.send(fail_on, [0, 1])
+        swapped = session.call(swap, session.put({"weight": 1}), 100, [1])
+        follow(session, stream := session.stream(), by)
+        queued = [InSteps(stream).call(serve) for _ in range(2)]
+        gate.open()
+        for each in queued:
+            assert f"command {swapped.command} of the session failed on rank 1" in refused(each)
+        refused(InSteps(stream).call(serve))
+        see(swapped)
+        assert InSteps(stream).call(serve).get(1) > 0
+
+
+@pytest.mark.parametrize("by", ["a result", "a block"])
+def test_nor_is_it_refused_for_an_error_on_all_one_that_was_got_or_a_later_one(gate, by):
+    with quiet(2) as session:
+        session.on(0).send(gate.wait)
+        see(session.on(1).call(fail_on, [1]))
+        session.send(fail_on, [0, 1])
+        follow(session, stream := session.stream(), by)
+        queued = [stream.call(serve) for serve in (pass_value, total, pass_value)]
+        session.send(fail_on, [1])
+        gate.open()
+        assert [each.get(1) for each in queued] == [7, 2, 7]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing orders the sum after the swap")
+def test_a_sum_that_was_queued_on_another_stream_before_a_failed_swap_mixes_nothing(gate):
+    with quiet(2) as session:
+        model, stream = session.put({"weight": 1}), session.stream()
+        stream.send(gate.wait)
+        summed = stream.call(weights, model).fetch()
         session.send(swap, model, 100, [1])
-        summed = session.stream().call(weights, session.call(lambda model: model, model)).fetch()
+        session.call(int).gather()
         gate.open()
         got = summed.exception(60) or summed.result()
     assert got != 101

@@ -16,10 +16,13 @@ from __future__ import annotations
 
 import functools
 import itertools
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, TypeAlias
 
 from xxhash import xxh3_64_intdigest
+
+from oarlock._protocol.commands import MAX_STREAMS
 
 EVERYONE = -1
 KEPT_FAILURES = 10_000
@@ -50,6 +53,12 @@ class Entry(NamedTuple):
     """The key of another stream's command, if this one stands for that. Only `clear_foreign` clears it."""
     is_step: bool = False
     """Whether it, or the command whose result it needed, sent or received here."""
+    is_unjudged: bool = False
+    """Whether its origin may yet turn out to have failed on all. Several such can have one key."""
+
+    @property
+    def name(self) -> int:
+        return -self.origin if self.is_unjudged else self.key
 
     @property
     def scope(self) -> Scope:
@@ -57,7 +66,7 @@ class Entry(NamedTuple):
 
 
 def _digest(key: int) -> int:
-    return xxh3_64_intdigest(key.to_bytes(8, "little"))
+    return xxh3_64_intdigest(key.to_bytes(8, "little", signed=True))
 
 
 def _is_covered(entry: Entry, synced: int) -> bool:
@@ -71,15 +80,19 @@ class Ledger:
     def __init__(self, size: int, sibling: Ledger | None = None) -> None:
         self.never_left_out: set[int] = sibling.never_left_out if sibling else set(range(size))
         """The ranks that got every call, on all of this worker's streams, which share it."""
+        self.plain_failures: list[deque[tuple[int, int, int]]] = (
+            sibling.plain_failures if sibling else [deque(maxlen=KEPT_FAILURES) for _ in range(MAX_STREAMS)]
+        )
+        """Likewise shared: by stream, the keys, roots and targets of the latest, whether seen or not."""
         self.company = frozenset(range(size))
         """The ranks that got every call that has succeeded here."""
         self.version = memoryview(bytearray(8)).cast("q")
         """native/runner.c compares it with the one that a group last found in order."""
         self.digests: dict[Scope, int] = {}
         self._failures: dict[int, Entry] = {}
-        """By key, oldest first."""
+        """By name, oldest first."""
         self.foreign: dict[int, int] = {}
-        """By origin, the commands that stand for other streams' unseen failures, on any rank."""
+        """The commands that stand for other streams' unseen failures, by origin, or if unjudged by name."""
         self._skipped: dict[int, set[int]] = {}
         """By a failed command's key, those that failed for want of its result."""
         self._seen: dict[int, int] = {}
@@ -107,10 +120,17 @@ class Ledger:
         if key in self._failures:
             return
         is_step = key == self.step or (root in self._failures and self._failures[root].is_step)
-        self._failures[key] = entry = Entry(key, root, targets, is_plain, origin, is_step)
-        self.latest = key
         if root != key and not origin:
             self._skipped.setdefault(root, set()).add(key)
+        self._enter(Entry(key, root, targets, is_plain, origin, is_step))
+
+    def add_unjudged(self, key: int, root: int, targets: int, origin: int) -> None:
+        entry = Entry(key, root, targets, origin=origin, is_unjudged=True)
+        if entry.name not in self._seen and self.foreign.setdefault(entry.name, key) == key:
+            self._enter(entry)
+
+    def _enter(self, entry: Entry) -> None:
+        self._failures[entry.name], self.latest = entry, entry.key
         self._toggle(entry)
         self.touch()
         if len(self._failures) > KEPT_FAILURES + len(self.foreign):
@@ -146,9 +166,9 @@ class Ledger:
         """All the workers have found that they agree, so the commands for all can never matter again."""
         for scope in (EVERYONE, False), (EVERYONE, True):
             if self.digests.pop(scope, None):
-                for key in self.roots(scope):
-                    self._common_to = max(self._common_to, key)
-                    self._forget(key)
+                for name in self.roots(scope):
+                    self._common_to = max(self._common_to, self._failures[name].key)
+                    self._forget(name)
 
     def failures_after(self, after: int) -> list[Entry]:
         """Oldest first. Any thread may ask."""
@@ -165,10 +185,10 @@ class Ledger:
         if (is_covered := _is_covered(entry, self._all_seen_to)) or not root:
             return is_covered
         is_common = targets == EVERYONE and key <= self._common_to
-        return is_common or key in self._seen or (not entry.origin and key <= self._seen.get(root, 0))
+        return is_common or entry.name in self._seen or (not entry.origin and key <= self._seen.get(root, 0))
 
     def _toggle(self, entry: Entry) -> None:
-        if digest := self.digests.pop(entry.scope, 0) ^ _digest(entry.key):
+        if digest := self.digests.pop(entry.scope, 0) ^ _digest(entry.name):
             self.digests[entry.scope] = digest
 
     def _forget(self, key: int) -> Entry:
@@ -194,6 +214,11 @@ class Ledger:
 @functools.lru_cache(1024)
 def mask_of(ranks: frozenset[int] | None) -> int:
     return EVERYONE if ranks is None else sum(1 << rank for rank in ranks)
+
+
+def reached(done: list[int], ranks: int) -> int:
+    """The last command that all of them have finished."""
+    return min(last for rank, last in enumerate(done) if ranks >> rank & 1)
 
 
 def differences(summaries: dict[int, Summary]) -> Iterator[Difference]:

@@ -79,8 +79,8 @@ class PairLedger:
             entries += unseen
 
     def _compare(self, up_to: int) -> None:
-        own = {each.key: each for each in self._ledger.failures_after(self._compared_to) if each.key < up_to}
-        heard = {each.key: each for each in self._heard if each.key < up_to}
+        own = {each.name: each for each in self._ledger.failures_after(self._compared_to) if each.key < up_to}
+        heard = {each.name: each for each in self._heard if each.key < up_to}
         self._heard = deque(each for each in self._heard if each.key >= up_to)
         unlike = own.keys() ^ heard.keys()
         steps = set(self._steps) if unlike else ()

@@ -25,6 +25,9 @@ ALIAS = 2
 """The detail of a CONFIGURE that carries an alias, and the key that it stands for."""
 SPLIT = 3
 """That of one which tells of another stream's failure: its key, root and targets, and who had it."""
+UNJUDGED = 4
+"""That of one which follows a wait for another stream's commands, whose outcomes the controller lacks. It
+carries that stream, the awaited command, and the last that each rank was known to have finished."""
 IN_BLOCK = 13
 """Wraps a call that is part of an `exclusive` block or an update, outside SUBSET and BUSY."""
 IN_STEP = 26
@@ -102,15 +105,17 @@ class Told(enum.IntEnum):
     SETTLED = 2
     SPLIT_SEEN = 3
     """It has had the error that a SPLIT told of."""
+    JUDGED = 4
+    """A failure that was UNJUDGED counts no more, unless a SPLIT has come for it."""
 
 
 def told_key(key: int, what: Told) -> int:
     """It goes among a FREE's keys."""
-    return ~(key << 2 | what)
+    return ~(key << 3 | what)
 
 
 def split_told_key(told: int) -> tuple[int, int]:
-    return divmod(~told, 4)
+    return divmod(~told, 8)
 
 
 def split_key(key: int) -> tuple[int, int]:

@@ -323,6 +323,8 @@ class Executor:
     def _configure(self, detail: int, change: Any) -> None:
         if detail == commands.SPLIT:
             self._outcomes.hear_split(*change)
+        elif detail == commands.UNJUDGED:
+            self._outcomes.hear_unjudged(*change)
         elif detail == commands.ALIAS:
             aliases.update([change, change[::-1]])
         elif detail:

@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from functools import partial
 
 from oarlock._codec.decoder import Stale
-from oarlock._health.ledger import Entry, mask_of
+from oarlock._health.ledger import Entry, mask_of, reached
 from oarlock._health.mismatch import missed_change
 from oarlock._health.stream_health import StreamHealth
 from oarlock._protocol import commands
@@ -38,6 +38,7 @@ class Outcomes:
         key, targets = key_of(health.stream, health.command), mask_of(health.targets)
         health.ledger.add(key, raised.root, targets, is_plain=not health.step)
         if not health.step:
+            health.ledger.plain_failures[health.stream].append((key, raised.root, targets))
             self._replier.tell(commands.PLAIN_FAILURE, key, marshal.dumps(targets))
         if is_load or health.block:
             miss = self._miss(
@@ -54,6 +55,9 @@ class Outcomes:
             health.ledger.clear(key, key_of(health.stream, health.command))
         elif what == commands.Told.SPLIT_SEEN:
             health.ledger.clear_foreign(key, key_of(health.stream, health.command))
+        elif what == commands.Told.JUDGED:
+            health.ledger.foreign.pop(-key, None)
+            health.ledger.clear(-key, key_of(health.stream, health.command))
         elif what == commands.Told.ALL_SEEN:
             health.ledger.clear_up_to(key)
         else:
@@ -64,6 +68,16 @@ class Outcomes:
         health, key = self._health, key_of(self._health.stream, self._health.command)
         if health.ledger.foreign.setdefault(origin, key) == key and failed_ranks >> health.rank & 1:
             health.ledger.add(key, root, targets, origin=origin)
+
+    def hear_unjudged(self, stream: int, last: int, done: list[int]) -> None:
+        """The current command stands for this worker's failures among those of another stream."""
+        ledger, key = self._health.ledger, key_of(self._health.stream, self._health.command)
+        if (failures := ledger.plain_failures[stream]) and failures[-1][0] > (
+            floor := key_of(stream, min(done))
+        ):
+            for origin, root, targets in failures.copy():
+                if floor < origin <= key_of(stream, last) and origin > key_of(stream, reached(done, targets)):
+                    ledger.add_unjudged(key, root, targets, origin)
 
     def note_targets(self, targets: frozenset[int]) -> None:
         """Of a call for only some ranks."""

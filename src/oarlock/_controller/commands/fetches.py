@@ -405,10 +405,14 @@ class Fetches:
         if failure.streams:  # A fold has none. Only some workers might still know the key that it shows.
             self._tell_workers([failure.raised.root, *failure.shared], Told.SEEN)
         with self._results.lock:
-            (splits := self._results.splits).review_seen()
-        if seen := list(splits.seen):
-            self._tell_workers(seen, Told.SPLIT_SEEN)
-            splits.seen.difference_update(seen)
+            self._results.splits.review_seen()
+        self._tell_of_ended_splits()
+
+    def _tell_of_ended_splits(self) -> None:
+        ended = list(self._results.splits.ended)
+        for what in {each[1] for each in ended}:
+            self._tell_workers([key for key, its in ended if its == what], what)
+        self._results.splits.ended.difference_update(ended)
 
     def _tell_workers(self, keys: list[int], what: Told) -> None:
         """Ahead of every stream's next command, since any may have needed a failed command's result."""
@@ -435,6 +439,7 @@ class Fetches:
         if results.changes.missed_by_all:
             with results.lock:
                 self._tell_workers(results.take_settled_misses(), Told.SETTLED)
+        self._tell_of_ended_splits()
         if not (failures.by_key or failures.unreported or failures.abandoned):
             return
         self._ripe_s = now_s = now_s - max(self._generation.health.unjudged_s + SHOWN_WITHIN_S - GRACE_S, 0)

@@ -494,6 +494,7 @@ class CommandQueue:
                 with contextlib.suppress(WouldBlock):  # The others' outcome counts too, and should come soon.
                     ref.queue.sequencer.sync(0)
             if not waiters.mask:
+                self.sequencer.follow(stream, ref.command)
                 self.sequencer.passed[stream] = ref.command
 
     def ref(self, number: int, ranks: Ranks, remote: Sequence[Ref]) -> Ref:

@@ -48,7 +48,6 @@ from oarlock._protocol.commands import (
     MIN_COST_BYTES,
     SCATTER,
     SEND,
-    SPLIT,
     WINDOW_BYTES,
 )
 from oarlock._protocol.health import LONG_BACKLOG
@@ -58,12 +57,13 @@ from oarlock.errors import SessionEnded
 _CHECKPOINT_BYTES = WINDOW_BYTES // 8
 """Cost between two checkpoints. One repays the cost before it, once every worker has passed it."""
 _BARRIER_BYTES = 512
+"""With a little for each rank, room for a barrier or for one of `splits`."""
 _RESERVE_BYTES = 4096
 """Kept free for the commands that making room itself issues."""
 _UNLIMITED = 1 << 62
 _LOCK_GRACE_S = 0.05
 """A caller with no time left still waits this long for a thread that is only passing through."""
-_FREE_AT_ONCE = 10_000
+_FREE_AT_ONCE, _SPLITS_AT_ONCE = 10_000, 1000
 _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.CONFIGURE})
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
@@ -124,7 +124,7 @@ class Sequencer:
         self.place_frees: Callable[[bool], object] = bool
         self.told: set[int] = set()
         """Each `told_key` stays until it has been issued, so that no thread's command can overtake it."""
-        self.splits: dict[int, bytes] = {}
+        self.splits: dict[int, tuple[int, bytes]] = {}
         """Likewise the news of other streams' failures (splits.py), which goes ahead of those."""
         self.shared: dict[int, set[Sequencer]] = {}
         """By key, the other streams that have used a result of this one."""
@@ -401,6 +401,8 @@ class Sequencer:
                             continue
                         exclusive.take_turn(self._stream)
                     self._pass_barrier()
+                    if self.splits and not self._post_splits(limit):
+                        continue
                     if (number := post(self.write, kind, detail, payload, noted, limit)) < 0:
                         continue
                     if not exclusive.blocks and exclusive.turn in (None, self._stream):
@@ -433,10 +435,17 @@ class Sequencer:
         if own := ticket.get():
             own.check()
 
+    def follow(self, stream: int, number: int) -> None:
+        """All the workers now wait for that stream's command, so its failures up to there count on this."""
+        with (results := self._generation.results).lock:
+            results.splits.follow(stream, number, results.done[stream], self.splits)
+
     def _pass_barrier(self) -> None:
         if (barrier := self._exclusive.barrier) is not self._barrier:
             if others := [each for each in barrier.items() if each[0] != self._stream]:
                 self.numbering.post(self.write, commands.AFTER, 1, marshal.dumps(others), None, _UNLIMITED)
+                for each in others:
+                    self.follow(*each)
             self._barrier = barrier
 
     def _make_room(self, cost: int, expiry_s: float, look: Look | None) -> int | None:
@@ -453,7 +462,7 @@ class Sequencer:
                 self._links.flush()
             self._checkpointed = numbering.spent
             self._checkpoints.append((numbering.number, self._checkpointed))
-        cost += _BARRIER_BYTES
+        cost += _BARRIER_BYTES + 16 * len(self.everyone.order)
         while numbering.spent + cost + _RESERVE_BYTES > self._repaid + WINDOW_BYTES:
             if not self._checkpoints:
                 self._checkpoints.append((numbering.number, numbering.spent))
@@ -512,12 +521,7 @@ class Sequencer:
 
     def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
         told = list(self.told)  # First, or an error could be told as seen before it is told at all.
-        splits = list(self.splits.copy().items())
-        for key, news in splits if limit is None else splits[:_FREE_AT_ONCE]:
-            post = partial(self._post_split, key)
-            if post(self.write, CONFIGURE, SPLIT, news, None, limit) < 0 and limit is None:
-                self._post_slowly(CONFIGURE, SPLIT, news, None, False, expiry_s, look, post)
-        if limit and len(splits) > _FREE_AT_ONCE:
+        if (has_splits_left := bool(self.splits) and not self._post_splits(limit)) and limit:
             return
         keys: list[Freed] = []
         receipt, freed = SimpleNamespace(last=0, mask=None), self.due if self.needs_line else self.freed
@@ -528,7 +532,9 @@ class Sequencer:
                 self._share_out(keys, index)
             uses = [self._last_uses_of(keys)] if self.last_uses else []
             payload = marshal.dumps([*keys, *told, *uses])
-            if self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0 and limit is None:
+            if (
+                has_splits_left or self.numbering.post(self.write, FREE, 0, payload, receipt, limit) < 0
+            ) and limit is None:
                 self._post_slowly(FREE, 0, payload, receipt, False, expiry_s, look)
             self.told.difference_update(told)
             self._uncounted.append(receipt.last)
@@ -539,14 +545,18 @@ class Sequencer:
                 freed += keys
             raise
 
-    def _post_split(self, key: int, *arguments: Any) -> int:
+    def _post_splits(self, limit: int | None) -> bool:
+        """Returns whether there was room for all."""
         with self._exclusive.lock:
-            if key not in self.splits:  # Another thread has.
-                return 0
-            if (number := self.numbering.post(*arguments)) > 0:
+            for count, (key, news) in enumerate(self.splits.copy().items()):
+                if (
+                    count == _SPLITS_AT_ONCE
+                    or (number := self.numbering.post(self.write, CONFIGURE, *news, None, limit)) < 0
+                ):
+                    return False
                 self.splits.pop(key, None)
                 self._uncounted.append(number)
-        return number
+        return True
 
     def _last_uses_of(self, freed: list[Freed]) -> dict[int, int]:
         keys = [each[0] if isinstance(each, tuple) else each for each in freed]

@@ -5,7 +5,12 @@ on each rank, so only the controller can tell it from an error on all. Likewise 
 that this very failure has been seen clears it there.
 
 Failures with the same stream, targets and failed ranks refuse the same calls. So streams are told only of the
-oldest such one that is unseen. No I/O. Hold the results' lock.
+oldest such one that is unseen.
+
+A stream whose workers all wait for another's command has one place for the failures up to there. So each
+worker enters its own there, until they have been judged here.
+
+No I/O. Hold the results' lock.
 """
 
 from __future__ import annotations
@@ -16,7 +21,8 @@ from collections import deque
 from typing import NamedTuple
 
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures, Fold
-from oarlock._protocol.commands import key_of, split_key
+from oarlock._health.ledger import reached
+from oarlock._protocol.commands import MAX_STREAMS, SPLIT, UNJUDGED, Told, key_of, split_key
 
 
 class _Kind(NamedTuple):
@@ -38,13 +44,15 @@ class Splits:
         self.in_doubt: dict[tuple[int, int], list[int]] = {}
         """By stream and targets, a heap of the failed commands that some target has yet to finish."""
         self._unseen: dict[_Kind, deque[_Split]] = {}
-        self._untold: dict[int, dict[int, bytes]] = {}
-        """By stream and then by key, the payloads of the commands that will tell it."""
-        self.seen: set[int] = set()
-        """The keys that streams were told of, and that they must now be told to clear."""
+        self._untold: dict[int, dict[int, tuple[int, bytes]]] = {}
+        """By stream, the details and payloads of the commands that will tell it."""
+        self.ended: set[tuple[int, Told]] = set()
+        """The failures that streams must now be told to clear."""
+        self._followed = [0] * MAX_STREAMS
+        """By stream, the latest command that another has waited for."""
         self._until_sweep = KEPT_ERRORS
 
-    def add_stream(self, stream: int, untold: dict[int, bytes]) -> None:
+    def add_stream(self, stream: int, untold: dict[int, tuple[int, bytes]]) -> None:
         """Once that stream hears of every error that the program sees."""
         self.review_seen()
         self._untold[stream] = untold
@@ -56,12 +64,22 @@ class Splits:
         stream, command = split_key(key)
         heapq.heappush(self.in_doubt.setdefault((stream, targets), []), command)
 
+    def follow(
+        self, stream: int, command: int, done: list[int], untold: dict[int, tuple[int, bytes]]
+    ) -> None:
+        """Another stream, whose news is `untold`, has just had all its workers wait for that command."""
+        if min(done) < command:
+            self._followed[stream] = max(self._followed[stream], command)
+            untold[-key_of(stream, command)] = UNJUDGED, marshal.dumps((stream, command, done))
+
     def review(self, stream: int, done: list[int]) -> None:
         for (its_stream, targets), heap in list(self.in_doubt.items()):
             if its_stream == stream:
-                reached = min(last for rank, last in enumerate(done) if targets >> rank & 1)
-                while heap and heap[0] <= reached:
-                    self._judge(key_of(stream, heap[0]), targets)
+                last = reached(done, targets)
+                while heap and heap[0] <= last:
+                    self._judge(key := key_of(stream, heap[0]), targets)
+                    if heap[0] <= self._followed[stream]:
+                        self.ended.add((key, Told.JUDGED))
                     heapq.heappop(heap)
                 if not heap:
                     del self.in_doubt[stream, targets]
@@ -88,7 +106,7 @@ class Splits:
                 continue
             if oldest:
                 self._tell(list(self._untold), kind, oldest)
-            self.seen.add(splits[0].key)
+            self.ended.add((splits[0].key, Told.SPLIT_SEEN))
             if not oldest:
                 del self._unseen[kind]
             while oldest and splits[0] is not oldest:
@@ -98,7 +116,7 @@ class Splits:
         payload = marshal.dumps((split.key, split.root, kind.targets, kind.failed_ranks))
         for stream in streams:
             if stream != kind.stream:
-                self._untold[stream][split.key] = payload
+                self._untold[stream][split.key] = SPLIT, payload
 
     def _sweep(self) -> None:
         for kind, (told, *rest) in list(self._unseen.items()):
