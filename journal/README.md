@@ -602,6 +602,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Word of other errors cleared another stream's unseen swap](other-words-cleared-another-streams-swap.md) | Only word of that very failure does now. |
 | [A stream that was ordered after a failed swap ran over it](an-ordered-stream-ran-over-half-a-swap.md) | Workers enter their own failures where the streams are ordered. Open without an order. |
 | [A bad request whose client had left ended the generation](a-client-that-left-ended-the-generation.md) | The program now has time to get its error by `sync`. |
+| [Wrong answers that make the calls of right ones](wrong-answers-that-look-like-right-ones.md) | Open: each has a correct twin that the runtime cannot tell from it. |
 | [An `exclusive` block that had ended excused a change in a step](an-ended-exclusive-block-excused-a-change.md) | Only an open block does now. |
 | [A session's `recover()` ended another stream's long command](recover-ends-another-streams-long-command.md) | A stream that has had no message needs no meeting. |
 | [An expired save kept `recover()` refused](an-expired-save-kept-recover-refused.md) | A save is no stage. |

@@ -1,0 +1,46 @@
+"""Correct programs that issue the commands of an open wrong answer. A fix for that must not refuse them."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import oarlock
+from tests.collectives.test_pipelines_and_swaps import pass_value
+from tests.collectives.test_unseen_errors import fail_on, quiet, see
+from tests.support.steps import InSteps
+
+
+def count(served, tokens, bad_ranks=()):
+    fail_on(bad_ranks)
+    served["tokens"] += tokens
+
+
+def test_ranks_may_add_up_what_each_has_served_after_a_handled_bad_request():
+    with quiet(2) as session:
+        see(session.call(count, served := session.put({"tokens": 1}), 99, [1]))
+        assert session.call(lambda served: oarlock.allreduce(served["tokens"]), served).get() == 101
+
+
+def test_so_may_stages_after_one_that_their_last_has_failed():
+    def add_up(served):
+        return oarlock.recv(0) + served["tokens"] if oarlock.rank() else oarlock.send(served["tokens"], 1)
+
+    with quiet(2) as session:
+        served = session.put({"tokens": 1})
+        InSteps(session).send(lambda served: (pass_value(), count(served, 99, [1])), served)
+        assert InSteps(session).call(add_up, served).get(1) == 101
+
+
+def test_a_recv_may_wait_through_a_command_in_which_its_sender_only_prepares():
+    with quiet(2) as session:
+        batch = session.on(0).call(int, 2)
+        received = session.on(1).call(oarlock.recv, 0)
+        session.on(0).send(oarlock.send, batch, 1)
+        assert received.get() == 2
+
+
+def test_another_thread_may_probe_the_workers_in_the_middle_of_a_step():
+    with quiet(2) as session, ThreadPoolExecutor(1) as prober:
+        served = session.put({"tokens": 1})
+        with session.step():
+            session.on(0).send(count, served, 1)
+            assert prober.submit(lambda: session.call(len, served).get()).result() == 1
+            assert session.on(1).call(count, served, 1).get() is None
