@@ -72,7 +72,8 @@ def _refuse(health: StreamHealth, what: str, difference: Difference, gather: Gat
             break
     else:
         _refuse_for_an_old_error(health, what, one, other, scope[1])
-    failed, spared = (one, other) if (key := min(keys)) in roots[one] else (other, one)
+    key = min(keys, key=lambda name: (name < 0, abs(name)))  # The oldest, and if possible one that is judged.
+    failed, spared = (one, other) if key in roots[one] else (other, one)
     root, origin = roots[failed][key]
     entry = Entry(key, root, *scope, origin)
     if health.rank == failed:
