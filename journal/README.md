@@ -608,6 +608,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An expired save kept `recover()` refused](an-expired-save-kept-recover-refused.md) | A save is no stage. |
 | [A warm-up step inside a swap ended the generation](a-warm-up-step-ended-the-generation.md) | It now passes the clients that the swap keeps out. |
 | [A split step's refused call left a barrier behind](a-refused-stage-left-a-barrier.md) | It is now refused first. |
+| [A waiting swap kept back the step that it needed](a-swap-kept-back-the-step-that-it-needed.md) | It keeps none back for ever. |
+| [A swap that had issued nothing ended the generation](a-swap-that-issued-nothing-ended-the-generation.md) | A block begins only when its call has room. |
 | [Blocks inside one step shared their values](inner-steps-share-their-values.md) | Every block now has its own number. |
 | [A failed call's change landed in a later step](a-failed-calls-change-lands-in-a-step.md) | A new constant now always goes ahead of its call. |
 | [A swap that a step started in the background split it](a-steps-background-swap-splits-it.md) | A change is a step's own only if one thread or task opened both. |

@@ -1,4 +1,4 @@
-"""A step inside `exclusive` passes the clients that the block keeps out, and interleaves with none."""
+"""Steps and `exclusive` blocks wait for each other, but never in a cycle, and such waits end nothing."""
 
 import asyncio
 import contextvars
@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from oarlock._controller.commands import steps
+from oarlock._controller.commands import exclusive_and_busy, steps
 from tests.commands.test_steps_and_changes import Pipeline, pipeline  # noqa: F401
 from tests.support.processes import until
 
@@ -78,3 +78,56 @@ def test_a_step_that_outlives_the_block_still_takes_turns(monkeypatch, passes):
         asyncio.run(run())
     order = ["warm-up", "next"] if passes else ["next", "warm-up"]
     assert [each for each in events if each != "first"] == [each for each in order for _ in range(2)]
+
+
+@pytest.mark.parametrize("second_block", ["its own", "another thread's"])
+def test_a_swap_that_waits_for_a_step_keeps_back_no_step_that_this_needs(monkeypatch, second_block):
+    def next_token():
+        with decode.step():
+            return decode.call(int, 7)
+
+    def swap():
+        with session.exclusive():
+            session.send(int)
+
+    def first_token():
+        with prefill.step():
+            prefill.send(int)
+            swapping = pool.submit(swap)
+            until(lambda: session._streams.exclusive.wanted_until_s)
+            other = pool.submit(next_token)
+            until(lambda: decode._queue.sequencer.issuers.steps.last)
+            token = next_token() if second_block == "its own" else other.result()
+        return swapping.result(), token.get(), other.result().get()
+
+    monkeypatch.setattr(exclusive_and_busy, "_FIRST_HOLD_S", 600 if second_block == "its own" else 1, False)
+    with ThreadPoolExecutor(3) as pool, oarlock.Session(1) as session:
+        prefill, decode = session.stream(), session.stream()
+        assert pool.submit(first_token).result(30) == (None, 7, 7)
+
+
+def test_a_swap_that_is_cancelled_while_its_first_call_waits_for_room_ends_nothing(gate):
+    async def swap():
+        async with session.aio.exclusive():
+            await session.aio.send(len, bytes(1_000_000))
+
+    async def finds_no_room(call):
+        line.full_at_s, task = 0, asyncio.create_task(call)
+        while not (line.full_at_s or task.done()):
+            await asyncio.sleep(0.001)
+        task.cancel()
+        await asyncio.wait([task])
+        await session._queue.bridge.run(bool)
+        return task.cancelled()
+
+    async def run():
+        while not await finds_no_room(session.aio.send(len, bytes(1_000_000))):
+            pass
+        assert await finds_no_room(swap())
+
+    with oarlock.Session(1, depth=1) as session:
+        line = session._queue.gate.line
+        session.send(gate.wait)
+        asyncio.run(run())
+        gate.open()
+        assert session.call(int, 7).get() == 7

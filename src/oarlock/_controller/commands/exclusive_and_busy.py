@@ -12,7 +12,7 @@ import numbers
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextvars import ContextVar
 
 from oarlock._compat.finalizers import native_method
@@ -27,6 +27,7 @@ from oarlock.errors import Refused
 _FIRST_LOOK_S, _LOOK_S = 0.0001, 0.002
 _WANTED_S = 0.05
 """New steps wait this long for a block to try again, since its caller may have given up."""
+_FIRST_HOLD_S = 2.0
 _inside: ContextVar[tuple[Block, ...]] = ContextVar("oarlock_exclusive", default=())
 in_changes: ContextVar[tuple[Change, ...]] = ContextVar("oarlock_changes", default=())
 _busy_s: ContextVar[dict[object, float]] = ContextVar("oarlock_busy")
@@ -44,6 +45,8 @@ class Block:
     made_by, is_from_line = "exclusive", False
     begun_in = 0
     """The number of the change that it is part of, once it has had a call."""
+    _awaited: Sequence[Step] = ()
+    _hold_s = _holds_until_s = 0.0
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
         self.thread: threading.Thread | None = None
@@ -60,6 +63,13 @@ class Block:
     def is_broken(self) -> bool:
         """Whether it is a change that an exception has ended."""
         return False
+
+    def keeps_new_steps_back(self, ahead: list[Step]) -> bool:
+        """Not for ever, as those ahead may be waiting for one. But longer each time, or it could starve."""
+        if not any(each in self._awaited for each in ahead):
+            self._awaited, self._hold_s = ahead, 2 * self._hold_s or _FIRST_HOLD_S
+            self._holds_until_s = time.monotonic() + self._hold_s
+        return time.monotonic() < self._holds_until_s
 
     def __enter__(self) -> None:
         if self.thread:
@@ -166,7 +176,7 @@ class Exclusive:
         for block in own:
             if change := self.changes.get(block):
                 for step in block.inherited if change[0] == number and not block.begun_in else ():
-                    if step.is_open() and (step.has_issued or step.unit):
+                    if step.is_open() and step.has_issued:
                         step.inherited_by = step.inherited_by or number
                 block.begun_in = number
         if any(block.is_broken() for block in own):
@@ -289,8 +299,9 @@ class Exclusive:
                 return False
             for numbering in self.numberings:
                 numbering.limit = -1  # Or a step could begin just after the look below.
-            if self._steps_ahead(block):
-                self.wanted_until_s = time.monotonic() + _WANTED_S
+            if ahead := self._steps_ahead(block):
+                if block.keeps_new_steps_back(ahead):
+                    self.wanted_until_s = time.monotonic() + _WANTED_S
                 return False
             self.wanted_until_s, block.is_from_line = 0, bool(from_line.get())
             _inside.set((*(each for each in _inside.get() if each.is_open()), block))

@@ -23,7 +23,7 @@ from oarlock._codec.marks import Brought
 from oarlock._codec.values import Serialized
 from oarlock._controller.commands.admission import WAITS, Admission
 from oarlock._controller.commands.deadlines import callers_timeout_s
-from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, from_line
+from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, from_line, in_changes
 from oarlock._controller.commands.frees import Frees
 from oarlock._controller.commands.issuers import Issuer, recovered_at_s
 from oarlock._controller.commands.lines import Entry, Running, Unit
@@ -372,8 +372,7 @@ class Gate:
                     exclusive.lock.release()
 
     def _join_unit(self, entry: _Command, has_result: bool, is_kept: bool, is_empty: bool) -> Unit:
-        if entry.is_call:
-            self.sequencer.note_call()
+        blocks = self.sequencer.note_call_in_steps() if entry.is_call else []
         steps = self.sequencer.issuers.steps.callers_steps()
         is_kept = is_kept or bool(entry.change) or any([step.is_kept for step in steps])
         unit: Unit | None = next((step.unit for step in steps if step.unit), None)
@@ -396,6 +395,11 @@ class Gate:
             unit.expiry_s, unit.timeout_s = expiry_s, timeout_s
         if is_empty and not (unit.reason or (unit.may_be_withdrawn and waited_s > timeout_s)):
             raise _MustPush
+        if entry.is_call and not self.line.is_full_for(unit, bool(ticket.get())):  # Or it may be cancelled.
+            if in_changes.get():
+                self.queue.streams.exclusive.note_call()
+            for step in blocks:
+                step.has_issued = True
         return unit
 
     def timeout_s(self) -> float:

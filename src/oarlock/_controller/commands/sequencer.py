@@ -243,7 +243,9 @@ class Sequencer:
         with (exclusive := self._exclusive).lock:
             if arguments[-1] is None and self.numbering.limit < 0:
                 return -1
-            steps = [] if from_line.get() else self.note_call()
+            steps = [] if from_line.get() else self.note_call_in_steps()
+            if in_changes.get() and not from_line.get():  # Only now that no step has refused the call.
+                exclusive.note_call()
             if (number := post(*arguments)) > 0:
                 for step in steps:
                     step.has_issued = True
@@ -251,13 +253,10 @@ class Sequencer:
                     exclusive.first_call = change, self.everyone.first_key + number
         return number
 
-    def note_call(self) -> list[Step]:
-        """Like `Steps.note_call`, for all of the caller's blocks. Hold `Exclusive.lock`."""
+    def note_call_in_steps(self) -> list[Step]:
+        """Like `Steps.note_call`. Hold `Exclusive.lock`."""
         change = self._exclusive.callers_change() if in_changes.get() else 0
-        steps = self.issuers.steps.note_call(change) if inside.get() else []
-        if in_changes.get():  # Only now, since a change whose first call is refused has not begun.
-            self._exclusive.note_call()
-        return steps
+        return self.issuers.steps.note_call(change) if inside.get() else []
 
     def callers_issuer(self) -> Issuer:
         """For a caller that is about to issue a command."""

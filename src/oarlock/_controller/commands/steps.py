@@ -60,6 +60,8 @@ class Steps(Turns):
         """Those that have issued a call, until their ends have been looked at."""
         self.passers: list[Step] = []
         """Has the open blocks that have passed others."""
+        self.nested: list[Step] = []
+        """Has those that wait for their turn while their callers are in other blocks."""
 
     def note_call(self, change: int) -> list[Step]:
         """The caller is about to place one, in that change or none. Returns its blocks. Raises `Refused`."""
@@ -93,6 +95,10 @@ class Steps(Turns):
         """A block that was left from another context stays in its opener's, which has not outlived it."""
         own = [each for each in inside.get() if each.steps is self]
         return [each for each in own if each.is_open() or each.opener() is not task_or_thread()]
+
+    def holding_up_steps(self) -> list[Step]:
+        """While there is one, this line must move, or an `exclusive` block would wait for that in vain."""
+        return [each for each in self.nested if each.is_open() and not each.number]
 
     def half_issued(self) -> list[Step]:
         return [each for each in list(self.begun) if each.is_open()]
@@ -222,10 +228,12 @@ class Step(Turns):
         with self.steps.lock:
             line, self.thread = self.steps.callers_step() or self.steps, threading.get_ident()
             self._ahead, line.last = line.last, self
+            if is_in_step():
+                self.steps.nested = [*self.steps.holding_up_steps(), self]
             if blocks_thread and any(each.thread == self.thread for each in self._in_the_way(may_pass())):
                 raise RuntimeError("another task on this thread is in a step: use `async with`, or `aio`")
         while (ahead := self._nearest_ahead(is_passing := may_pass())) or (
-            time.monotonic() < streams.exclusive.wanted_until_s and not is_in_step()
+            time.monotonic() < streams.exclusive.wanted_until_s and not self.steps.holding_up_steps()
         ):
             if (now_s := time.monotonic()) >= self._expiry_s:
                 raise TimeoutError("another thread or task was still inside `step()`")

@@ -1,0 +1,16 @@
+# A waiting swap kept back the step that it needed
+
+**Found by** an independent check of clients' records against the promises, run by a model.
+
+**How it showed.** One request had a step on one stream, and inside it one on a second. Beside a client of the second stream and a swap in `exclusive`, all three hung, with no error.
+
+**Cause.** A swap waits for half-issued steps, and meanwhile keeps new ones back, so that it cannot starve. The client was kept back at the head of the second stream's line, and the half-issued step waited behind it.
+A step that waits for another thread's step hung in the same way.
+
+**Fix.** A line is not kept back while a caller that is in a step waits in it. For the waits that nobody can see, a swap keeps steps back for only 2 s. Once the steps that it was waiting for have ended, it does so again, for twice as long.
+
+**A rule that was weighed on paper.** With a fixed limit, long steps that overlap on two streams would starve the swap.
+
+**Test.** `test_a_swap_that_waits_for_a_step_keeps_back_no_step_that_this_needs`.
+
+**Cost.** A swap can wait for several rounds of steps that stay open for over 2 s.
