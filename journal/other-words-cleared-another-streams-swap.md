@@ -10,6 +10,9 @@ In the other, the swap failed for want of an input whose error had been got earl
 **Fix.** They infer nothing now. Only the controller's word that this very failure has been seen clears it, and a ledger never pushes it out.
 To bound that memory, a stream hears only of the oldest unseen failure with each set of targets and failed ranks. When that is seen, the next is told first.
 
+**A regression.** A command can fail on two ranks with two errors, and getting either clears it. At first only the one that the controller had heard first cleared it on other streams, so an older test failed in half of its runs.
+`test_either_error_of_a_command_that_has_two_clears_it_on_another_stream` fixes that order.
+
 **Tests.** `test_word_of_an_earlier_error_that_waits_in_a_line_clears_no_later_swap` and `test_a_streams_own_errors_push_out_no_other_streams_swap`. `test_another_stream_is_refused_until_the_last_of_many_like_errors_is_got` guards the hand-over.
 
 **Cost.** The protocol has one more kind of word. Getting an error looks at each such set that has an unseen failure.

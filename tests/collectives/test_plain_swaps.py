@@ -282,3 +282,16 @@ def test_another_stream_is_refused_until_the_last_of_many_like_errors_is_got(mon
             refused(stream.call(total))
             see(each)
         assert stream.call(total).get() == session.stream().call(total).get() == 2
+
+
+def test_either_error_of_a_command_that_has_two_clears_it_on_another_stream(gate):
+    with quiet(3) as session:
+        stream = session.stream()
+        session.on(1).send(gate.wait)
+        both = session.call(fail_on, [0], loaded := session.call(fail_on, [1]))
+        until(lambda: both.command in session._generation.results.failures.by_key)
+        gate.open()
+        session.call(int).gather()
+        refused(stream.call(total))
+        see(loaded)
+        assert stream.call(total).get() == session.call(total).get() == 3

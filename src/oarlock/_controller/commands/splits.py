@@ -18,6 +18,7 @@ from __future__ import annotations
 import heapq
 import marshal
 from collections import deque
+from collections.abc import Container
 from typing import NamedTuple
 
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures, Fold
@@ -98,10 +99,21 @@ class Splits:
             if self._until_sweep <= 0:
                 self._sweep()
 
-    def review_seen(self) -> None:
-        """After the program has got an error. The next of a kind is told first, so there is no gap."""
+    def review_seen(self, shared: Container[int] = ()) -> None:
+        """After the program has got an error, which also clears the commands that it `shared` with another.
+
+        The next of a kind is told first, so there is no gap.
+        """
         for kind, splits in list(self._unseen.items()):
-            oldest = next((each for each in splits if self._failures.is_unseen(each.error)), None)
+            if shared:
+                told, *rest = splits
+                splits = self._unseen[kind] = deque(
+                    [told, *(each for each in rest if each.key not in shared)]
+                )
+            unseen = (
+                each for each in splits if each.key not in shared and self._failures.is_unseen(each.error)
+            )
+            oldest = next(unseen, None)
             if oldest is splits[0]:
                 continue
             if oldest:
