@@ -74,6 +74,13 @@ class Faults:
             else []
         )
 
+    def _hosts_of(self, pids):
+        parents = {process.pid: process.parent for process in processes.alive()} if pids else {}
+        for pid in (lineage := pids[:1]):
+            lineage += [parents[pid]] if pid in parents else []
+        pairs = zip(self.cluster.hosts, self.cluster.agents, strict=True)
+        return [host for host, agent in pairs if agent.pid in lineage]
+
     def strike(self, fault, link=None, delay_s=0.0):
         """False if it is too late, or if the target does not exist."""
         members = None if fault["point"] == "start" else getattr(self, fault["role"])
@@ -86,7 +93,9 @@ class Faults:
             return False
         is_on_host = target in ("host", "host-links", "command-links", "peer-links")
         address = members.hosts[fault["rank"]] if is_on_host else None
-        fault = fault | dict(pids=pids, address=address, t=time.monotonic() + delay_s)
+        fault = fault | dict(
+            pids=pids, address=address, hosts=self._hosts_of(pids), t=time.monotonic() + delay_s
+        )
         if kind in LINK_KINDS:
             self._damage(fault, link, self.cluster.hosts.index(members.hosts[fault["rank"]]))
         elif kind in SIGNALS and fault["point"] not in ("timer", "bad-page"):

@@ -109,7 +109,9 @@ class Program:
         self.supervisor = oarlock.Supervisor(self.set_up, hosts=hosts, patience_s=PATIENCE_S, **settings)
 
     def set_up(self, session):
-        self.models.append(model := Model(next(self.epochs), session))
+        hosts, epoch = [each.host for each in session.members], next(self.epochs)
+        self.recorder.write("session", epoch=epoch, generation=session.generation, hosts=hosts)
+        self.models.append(model := Model(epoch, session))
         return model
 
     def request(self, key=None):
@@ -135,8 +137,7 @@ class Program:
 
     def lose_every_session(self):
         """Their successors have only what the supervisor remembers."""
-        self.recorder.write("all-lost")
-        first_new = next(self.epochs)
+        self.recorder.write("all-lost", first_new=(first_new := next(self.epochs)))
         while (self.request() or 0) < first_new or self.supervisor.serving < self.plan["replicas"]:
             for model in list(self.models):
                 with contextlib.suppress(oarlock.SessionEnded):

@@ -642,6 +642,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Old and new classes met in one value of 0.7.0](old-and-new-classes-met-in-one-value.md) | Each class was matched alone. |
 | [A restore gave an object a class of another name](a-restore-gave-a-class-of-another-name.md) | Any class that was in the saver's variable was taken. |
 | [The save checks excused too much](the-save-checks-excused-too-much.md) | They now follow each copy, and new runs do an operator's work. |
+| [Checks that excused too much](checks-that-excused-too-much.md) | A fault now excuses only what it can have caused. Three failures by chance have their causes. |
+| [A save's future does not report its session's ending](a-save-outlasts-its-sessions-ending.md) | Open: raising it would throw the save away. |
 | [A DNS fault stopped a move](a-dns-fault-stopped-a-move.md) | Spares are known by address as well as by name. |
 | [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |
 | [Scales of unlisted formats, and of other files, were rounded](scales-of-unlisted-formats-were-rounded.md) | A scale is protected without a known layer around it. |

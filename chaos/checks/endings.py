@@ -15,6 +15,7 @@ AT_ONCE_S = 4
 """Far more than news of a death takes, and less than any limit on silence."""
 LEASE_S = 5.5
 """The 5 s, and time for a signal to stop its process."""
+DIAL_S = 3
 LONG_QUEUE = 16_384
 HOLDS = "silence", "one-way"
 CAUSES = {
@@ -175,14 +176,32 @@ def survivors(history, generation):
             yield f"{log.name} got no error, and was killed in a call at {gone - owed:.2f} s"
 
 
+def _was_full(history, call):
+    """Whether faults had taken more than the spare hosts, until too late for the start to dial one."""
+    faults = [
+        fault
+        for fault in history.faults
+        if fault["expect"] != "passes" and fault["t"] < call["end"] < fault["healed"] + BOUND_S
+    ]
+    moment, taken = max(call["begin"], call["end"] - DIAL_S), set()
+    for fault in faults:
+        hosts = {fault["address"], *fault.get("hosts", ())} - {None}
+        is_lasting = fault["target"] in ("agent", "host") or fault["target"].endswith("-links")
+        if moment < max(fault["t"] + BOUND_S, fault["healed"] if is_lasting else 0):
+            if not hosts and fault["target"] not in ("link", "session"):
+                return True  # It struck the controller or all the store's links, or the session is local.
+            taken |= hosts
+    for old in history.generations if faults else ():
+        lingering = (rank for rank, log in old.workers.items() if _gone_at(history, log) + EXIT_S > moment)
+        taken.update(old.hosts[rank] for rank in lingering if old.start["end"] < call["begin"])
+    return len(taken) > history.plan["spare_hosts"]
+
+
 def alarms(history, generation):
     """No error comes before a fault that can explain it."""
     first_hit = min((fault["t"] for fault in _hits(history, generation)), default=math.inf) - history.skew_s
     for call, log in _errors(generation)[:1]:
-        is_excused_start = call["error"]["type"] == "FleetFull" and any(
-            fault["expect"] != "passes" and fault["t"] < call["end"] < fault["healed"] + BOUND_S
-            for fault in history.faults
-        )  # A host that is lost, or that still holds an old generation, has no room.
+        is_excused_start = call["error"]["type"] == "FleetFull" and _was_full(history, call)
         if call["end"] < first_hit and not is_excused_start:
             yield f"{log.name} got {call['error']['type']} from {call['call']}: {call['error']['text']}"
     yield from (event["text"] for event in generation.controller.events("unexpected"))

@@ -3,6 +3,10 @@
 import itertools
 
 from chaos.checks import MAX_SHOWN, run, summary
+from chaos.checks.endings import BOUND_S
+
+_NEWS_S = 1
+"""A session's set-up can begin this long after it was struck."""
 
 
 def _answers(history):
@@ -56,17 +60,39 @@ def _waited_for_a_failed_set_up(history, call):
     return any(each["t"] < call["end"] and each["epoch"] > max(earlier, default=-1) for each in in_set_ups)
 
 
-def alarms(history):
-    """Nothing fails before a fatal fault, and a request fails only with its session, or with its set-up."""
-    fatal = [each for each in history.faults if each["expect"] == "ends"] + history.supervisor.events(
-        "all-lost"
-    )
+def _hits(history, fault, session):
+    """`session` is None if it ended before its set-up, and so may have been anywhere."""
+    if not session:
+        return True
+    pids = history.pids.get(session["epoch"], set())
+    is_there = fault["address"] in session["hosts"] or not pids.isdisjoint(fault["pids"])
+    return is_there and session["t"] < (fault["healed"] if fault["length_s"] else fault["t"]) + _NEWS_S
+
+
+def _had_to_end(history, call):
+    """Whether a fault had just struck the very generation that the call's error names."""
+    sessions = history.supervisor.events("session")
+    session = next((each for each in sessions if each["generation"] in call["error"]["text"]), None)
+    for loss in history.supervisor.events("all-lost"):
+        if session and loss["t"] < call["end"] and session["epoch"] < loss["first_new"]:
+            return True
+    hits = [each for each in history.faults if each["kind"] != "raise" and _hits(history, each, session)]
+    fatal = [each for each in hits if each["expect"] == "ends"]
     # Pauses that overlap may add up to a silence.
-    fatal += [later for each, later in itertools.pairwise(history.faults) if later["t"] < each["healed"]]
+    fatal += [later for each, later in itertools.pairwise(hits) if later["t"] < each["healed"]]
+    return any(call["begin"] - BOUND_S < each["t"] < call["end"] for each in fatal)
+
+
+def alarms(history):
+    """A call fails only with a session that a fault has struck, or of an error that was meant for it."""
+    raised_in = {each["version"] for each in history.faults if each["kind"] == "raise"}
     for call in history.supervisor.failures():
-        is_excused = any(each["t"] < call["end"] for each in fatal)
-        if call["call"] == "request" and not call["error"]["ending"]:
+        if call["error"]["ending"]:
+            is_excused = _had_to_end(history, call)
+        elif call["call"] == "request":
             is_excused = _waited_for_a_failed_set_up(history, call)
+        else:
+            is_excused = call["error"]["type"] == "CommandError" and call["version"] in raised_in
         if not is_excused:
             yield f"{call['call']} raised {call['error']}"
 
