@@ -35,5 +35,25 @@ Paths that the fixes changed were timed in the same way, on 2 local workers, as 
 | A closure's call, once a class with a dict is in use, us | 50, 47, 50 | 72, 57, 62 | [Second names](a-shared-object-arrived-as-two.md) |
 | A method's call with a depth, us | 290, 151, 424 | 200, 208, 220 | |
 
+The later fixes were timed against the earlier ones in the same way. `serve` had 16 local workers.
+
+| | b53191a | 92798b4 | Mostly from |
+|---|---|---|---|
+| `bench serve`: p50, ms | 5.08, 4.82, 4.38 | 5.37, 4.92, 4.70 | |
+| p99, ms | 17.9, 18.1, 17.9 | 18.0, 17.9, 18.3 | |
+| Steps a second, back to back | 252, 270, 249 | 251, 271, 270 | |
+| A plain send, us | 4.6, 3.0, 2.9 | 3.9, 3.2, 3.3 | |
+| One whose function reads a dict | 10.0, 8.8, 7.1 | 12.3, 7.6, 8.3 | |
+| One whose function calls a helper | 41, 25, 21 | 54, 38, 29 | [Freeing its cycle](a-helper-function-kept-dropped-values.md) |
+| One that changes a method's constant | 104, 115, 78 | 163, 162, 163 | [Its definition](a-failed-calls-change-lands-in-a-step.md) |
+| A `step()` of two sends | 49, 44, 43 | 47, 50, 49 | |
+| An `exclusive` block, and a send on another stream | 96, 130, 133 | 128, 118, 95 | |
+| A call, and a use of it on another stream | 35, 59, 41 | 45, 38, 34 | |
+| A sum of 64 bytes | 3.2, 4.1, 3.0 | 3.3, 2.7, 2.6 | |
+| With a depth, a call and its `get` | 172, 190, 184 | 251, 203, 207 | [Refs' twins](a-dropped-ref-passed-a-line.md) |
+| A call and its `fetch`, in a line of thousands | 461, 653, 607 | 853, 718, 842 | The same |
+| A `put` of an array and its 5,000 rows, ms | 603, 614, 571 | 795, 682, 691 | [Exact overlaps](disjoint-crops-passed-for-overlapping.md) |
+| Starting and closing 8 workers, ms | 766, 776, 709 | 840, 829, 785 | Not known |
+
 The last column is from reading, since the fixes were not timed one by one. PyTorch, vLLM, restarts and drains were not timed.
 Each bug's own entry has what it cost in availability, formats and protocol.
