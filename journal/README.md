@@ -606,6 +606,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An `exclusive` block that had ended excused a change in a step](an-ended-exclusive-block-excused-a-change.md) | Only an open block does now. |
 | [A session's `recover()` ended another stream's long command](recover-ends-another-streams-long-command.md) | A stream that has had no message needs no meeting. |
 | [An expired save kept `recover()` refused](an-expired-save-kept-recover-refused.md) | A save is no stage. |
+| [A call that was only waiting had `recover()` refused](a-waiting-call-refused-recover.md) | Others' commands were taken for it. |
 | [A warm-up step inside a swap ended the generation](a-warm-up-step-ended-the-generation.md) | It now passes the clients that the swap keeps out. |
 | [A split step's refused call left a barrier behind](a-refused-stage-left-a-barrier.md) | It is now refused first. |
 | [A waiting swap kept back the step that it needed](a-swap-kept-back-the-step-that-it-needed.md) | It keeps none back for ever. |

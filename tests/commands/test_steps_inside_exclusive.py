@@ -1,6 +1,7 @@
 """Steps and `exclusive` blocks wait for each other, but never in a cycle, and such waits end nothing."""
 
 import asyncio
+import contextlib
 import contextvars
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -131,3 +132,15 @@ def test_a_swap_that_is_cancelled_while_its_first_call_waits_for_room_ends_nothi
         asyncio.run(run())
         gate.open()
         assert session.call(int, 7).get() == 7
+
+
+def test_a_plain_call_that_is_kept_out_refuses_no_recover():
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as other:
+        with session.exclusive():
+            plain = other.submit(session.call, int, 7)
+            until(lambda: session._streams.exclusive._held_back)
+            with contextlib.suppress(TimeoutError), session.step():
+                session.on(0).send(oarlock.send, 1, 1)
+                raise TimeoutError
+            session.recover()
+        assert plain.result().get() == 7

@@ -210,7 +210,9 @@ class Sequencer:
                 own
                 or (number := (post or numbering.post)(self.write, outer, detail, payload, noted, None)) < 0
             ):
-                is_call = commands.is_programs_call(kind, detail)
+                issuer.issuing_after, is_call = NOT_ISSUING, commands.is_programs_call(kind, detail)
+                if kind <= CALL:
+                    post = partial(self._post_for, issuer, post or numbering.post)
                 number = self._post_slowly(
                     outer, detail, payload, noted, kind in _USERS_KINDS, expiry_s, look, post, is_call
                 )
@@ -224,6 +226,13 @@ class Sequencer:
             self._uncounted.append(number)
         if not self._links.batching:
             self._links.start_batching()
+        return number
+
+    def _post_for(self, issuer: Issuer, post: Post, *arguments: Any) -> int:
+        """While a call waits, `recover` need not take others' commands for it."""
+        issuer.issuing_after = self.numbering.number
+        if (number := post(*arguments)) < 0:
+            issuer.issuing_after = NOT_ISSUING
         return number
 
     def _wrap_in_blocks(
