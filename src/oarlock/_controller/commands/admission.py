@@ -20,8 +20,8 @@ from typing import Any
 from oarlock._controller.commands.exclusive_and_busy import BY_CALLER, BY_THREAD, Exclusive, from_line
 from oarlock._controller.commands.lines import Entry, Line, Lines, Reason, Running, Unit
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import INTERRUPTED, LOOK_S, Look
 from oarlock._controller.commands.tickets import WouldBlock, may_block, ticket
+from oarlock._controller.commands.window import INTERRUPTED, LOOK_S, Look
 from oarlock._controller.exhaustion import ending_for
 from oarlock._controller.generation import Generation, ignoring_the_end
 from oarlock._os.latch import Latch

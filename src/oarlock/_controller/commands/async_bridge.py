@@ -17,8 +17,8 @@ from functools import partial
 from typing import Any, TypeVar
 
 from oarlock._controller.commands.exclusive_and_busy import Block, Exclusive
-from oarlock._controller.commands.sequencer import LOOK_S, Look
 from oarlock._controller.commands.tickets import Ticket, WouldBlock, may_block, ticket
+from oarlock._controller.commands.window import LOOK_S, Look
 from oarlock._controller.generation import AIO_THREAD, Generation
 from oarlock._os.threads import start_thread
 from oarlock.errors import SessionEnded

@@ -18,8 +18,9 @@ from oarlock._controller.commands.failures import GRACE_S, SHOWN_WITHIN_S, Failu
 from oarlock._controller.commands.futures import CallbackThread, Fetch
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Error, Need, Request
-from oarlock._controller.commands.sequencer import Look, Sequencer
+from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._controller.commands.tickets import WouldBlock
+from oarlock._controller.commands.window import Look
 from oarlock._controller.exhaustion import named
 from oarlock._controller.generation import Generation, ignoring_the_end
 from oarlock._os.latch import Latch

@@ -439,7 +439,7 @@ class CommandQueue:
                 ]
                 if len(staged) < 2 or sum(size for _, size in staged) < STAGED_WINDOW_BYTES:
                     break
-                self.sequencer.await_command(min(staged)[0], self.sets.of([rank]))
+                self.sequencer.window.await_command(min(staged)[0], self.sets.of([rank]))
 
     def check(self, refs: Iterable[Ref], ranks: Ranks) -> None:
         for ref in refs:

@@ -1,7 +1,4 @@
-"""Numbers one stream's commands and hands them to the links, no faster than the slowest worker allows.
-
-Commands cost their size, and a window bounds the cost of those not yet finished everywhere. That one rule
-bounds every queue between here and the workers.
+"""Numbers one stream's commands and hands them to the links, as its window allows (window.py).
 
 Numbering a command and writing it are one native step, which needs no lock while the cost stays under
 `numbering.limit`. That step also reads `generation.cause`, so no command is numbered after the end. Whatever
@@ -32,12 +29,11 @@ from oarlock._compat.tasks import calling_task
 from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive, from_line, in_changes
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
 from oarlock._controller.commands.ranks import Ranks, RankSets
-from oarlock._controller.commands.results import Request
 from oarlock._controller.commands.steps import Step, inside
 from oarlock._controller.commands.tickets import MustJoinLine, WouldBlock, may_block, ticket
+from oarlock._controller.commands.window import INTERRUPTED, Look, Window, next_look_s
 from oarlock._controller.generation import Generation
 from oarlock._native import Numbering, issue_call
-from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
 from oarlock._protocol.commands import (
@@ -48,18 +44,10 @@ from oarlock._protocol.commands import (
     MIN_COST_BYTES,
     SCATTER,
     SEND,
-    WINDOW_BYTES,
 )
-from oarlock._protocol.health import LONG_BACKLOG
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import SessionEnded
 
-_CHECKPOINT_BYTES = WINDOW_BYTES // 8
-"""Cost between two checkpoints. One repays the cost before it, once every worker has passed it."""
-_BARRIER_BYTES = 512
-"""With a little for each rank, room for a barrier or for one of `splits`."""
-_RESERVE_BYTES = 4096
-"""Kept free for the commands that making room itself issues."""
 _UNLIMITED = 1 << 62
 _LOCK_GRACE_S = 0.05
 """A caller with no time left still waits this long for a thread that is only passing through."""
@@ -68,22 +56,14 @@ _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
 _REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
 _RECOVER_ALONE = head_of("oarlock._collectives.recovery:recover_alone")
-INTERRUPTED = "a signal handler or a finalizer cannot wait for a queue that it interrupted"
 
 Freed = int | tuple[int, int] | list[int] | bytes | str
 """A result's key, a class's uid, or the id of an abandoned transfer as text. A list frees only plain data."""
-Look = Callable[[], None]
-"""Is called every `LOOK_S` while a command waits to be issued, and raises if there is no more point in it."""
 Post = Callable[..., int]
 """Like `Numbering.post`."""
-LOOK_S = 0.05
 STEP_PATIENCE_S = 2.0
 """How long a change to shared state waits for a half-issued step, which may itself wait for the caller."""
 _sequencers: weakref.WeakSet[Sequencer] = weakref.WeakSet()
-
-
-def _next_look_s(expiry_s: float, look: Look | None) -> float:
-    return min(expiry_s, time.monotonic() + LOOK_S) if look else expiry_s
 
 
 def _prefixed(prefix: bytes, payload: bytes | list[Any]) -> bytes | list[Any]:
@@ -141,11 +121,9 @@ class Sequencer:
         self.set_limit: Callable[[int], None] | None = None  # `Gate.set_limit`, once the stream has a line.
         self.needs_line: Callable[[], bool] | None = None  # Likewise `Gate.needs_line`.
         self._barrier: dict[int, int] = {}
-        self._checkpointed = self._repaid = self._last_sync = self.revoked_in = 0
-        self._checkpoints: deque[tuple[int, int]] = deque()
-        self._uncounted: deque[int] = deque()
-        """Fetches, frees and the like that may be unfinished. A worker is not behind by those."""
-        self._backlog: contextlib.ExitStack | None = None
+        self._last_sync = self.revoked_in = 0
+        self.window = Window(generation, self.sets, self.numbering)
+        self._uncounted = self.window.uncounted
         self._begun = self.issuers.steps.begun
         blocks = self._busy_blocks, self._changes, in_changes, inside, self._begun
         special = self._postponed, self.due, self.told, self.splits, ticket, from_line, *blocks
@@ -385,7 +363,7 @@ class Sequencer:
             needed_turn = uses_classes and exclusive.turn not in (None, self._stream)
             if needed_turn and not exclusive.await_turn(self._stream, expiry_s, check_and_look):
                 break
-            until_s = _next_look_s(expiry_s, look)
+            until_s = next_look_s(expiry_s, look)
             patience_s = -1 if until_s == math.inf else max(until_s - time.monotonic(), 0) + grace_s
             # Ctrl-C can land just after a call, which would leave the lock held, but not after unpacking.
             (taken,) = map(self._lock.acquire, [True], [patience_s])
@@ -395,7 +373,7 @@ class Sequencer:
                 check_and_look()
                 continue
             try:
-                if (limit := self._make_room(cost, expiry_s, look)) is None:
+                if (limit := self.window.make_room(cost, self.force_sync, expiry_s, look)) is None:
                     break
                 with exclusive.lock:
                     check()
@@ -455,77 +433,6 @@ class Sequencer:
                 for each in others:
                     self.follow(*each)
             self._barrier = barrier
-
-    def _make_room(self, cost: int, expiry_s: float, look: Look | None) -> int | None:
-        """Waits until `cost` fits. Returns how far commands may go before the next look, or None if late."""
-        self._generation.check()
-        self.stop()
-        numbering = self.numbering
-        self._repay()
-        spent = numbering.spent
-        if spent + cost > self._checkpointed + _CHECKPOINT_BYTES and spent > self._checkpointed:
-            # While the queue is short, the acknowledgements of fetches and pings are enough.
-            if spent - self._repaid > 2 * _CHECKPOINT_BYTES:
-                self.force_sync()
-                self._links.flush()
-            self._checkpointed = numbering.spent
-            self._checkpoints.append((numbering.number, self._checkpointed))
-        cost += _BARRIER_BYTES + 16 * len(self.everyone.order)
-        while numbering.spent + cost + _RESERVE_BYTES > self._repaid + WINDOW_BYTES:
-            if not self._checkpoints:
-                self._checkpoints.append((numbering.number, numbering.spent))
-            if not self.await_command(self._checkpoints[0][0], self.everyone, expiry_s, look):
-                return None
-            self._repay()
-        next_checkpoint = max(self._checkpointed + _CHECKPOINT_BYTES, numbering.spent + cost)
-        return min(next_checkpoint, self._repaid + WINDOW_BYTES - _RESERVE_BYTES)
-
-    def _repay(self) -> None:
-        reached = self.everyone.lowest(self._generation.results.done)
-        while self._checkpoints and self._checkpoints[0][0] <= reached:
-            self._repaid = self._checkpoints.popleft()[1]
-
-    def await_command(
-        self, number: int, ranks: Ranks, expiry_s: float = math.inf, look: Look | None = None
-    ) -> bool:
-        """Whether `ranks` finish a command by `expiry_s`. The monitor hears who holds the caller up."""
-        generation, reached = self._generation, Latch()
-        if expiry_s <= time.monotonic():
-            return False
-        if generation.is_interrupted():
-            raise RuntimeError(INTERRUPTED)
-        request = Request([(number, ranks)], on_settled=reached.set, ignores_failures=True)
-        with generation.results.lock:
-            generation.results.add(request)
-        self._links.flush()
-        with (
-            generation.health.blocked(self._stream, lambda: self._short_of(number, ranks), is_own=False),
-            generation.health.blocked(
-                self._stream, lambda: self._backed_up(number, ranks, 1), is_blocking=False
-            ),
-        ):
-            try:
-                while not reached.wait((until_s := _next_look_s(expiry_s, look)) - time.monotonic()):
-                    if not look or until_s == expiry_s:
-                        return False
-                    look()
-            finally:
-                with generation.results.lock:
-                    generation.results.requests.pop(request.id, None)
-        generation.check()
-        self.sets.held_up = self.number + 1
-        return True
-
-    def _short_of(self, number: int, ranks: Ranks) -> list[int]:
-        done = self._generation.results.done[self._stream]
-        return [rank for rank in ranks.order if done[rank] < number]
-
-    def _backed_up(self, number: int, ranks: Ranks, place: int) -> list[int]:
-        """Those short of a command that have work of their own at or after `place`. 1 is the next."""
-        done, latest = self._generation.results.done[self._stream], self.sets.latest()
-        if place == 1:
-            latest = list(map(max, latest, self.sets.fetched))
-        return [rank for rank in self._short_of(number, ranks) if latest[rank] >= done[rank] + place]
 
     def _free(self, expiry_s: float, limit: int | None, look: Look | None = None) -> None:
         told = list(self.told)  # First, or an error could be told as seen before it is told at all.
@@ -591,20 +498,7 @@ class Sequencer:
             finally:
                 self._exclusive.lock.release()
         self._free_when_idle()
-        reached, uncounted = self.everyone.lowest(self._generation.results.done), self._uncounted
-        while uncounted and uncounted[0] <= reached:
-            uncounted.popleft()
-        if self.number - len(uncounted) - reached > LONG_BACKLOG:
-            if not self._backlog:
-                self._backlog = contextlib.ExitStack()
-                backlog = self._generation.health.blocked(self._stream, self._long_behind, is_blocking=False)
-                self._backlog.enter_context(backlog)
-        elif self._backlog:
-            self._backlog.close()
-            self._backlog = None
-
-    def _long_behind(self) -> list[int]:
-        return self._backed_up(self.number - len(self._uncounted) - LONG_BACKLOG, self.everyone, 2)
+        self.window.watch_backlog()
 
     def _free_when_idle(self) -> None:
         self.place_frees(False)
@@ -614,9 +508,7 @@ class Sequencer:
             and self._lock.acquire(False)
         ):
             try:
-                self._repay()
-                # So far inside the window that there is room, whatever other threads add meanwhile.
-                if self.numbering.spent - self._repaid < WINDOW_BYTES // 2:
+                if self.window.has_ample_room():
                     self._free(0, _UNLIMITED)
                     self._links.flush()
             finally:

@@ -29,7 +29,8 @@ from oarlock._controller.commands.exclusive_and_busy import BY_THREAD, Block, Bu
 from oarlock._controller.commands.overtaken import Swaps
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import LOOK_S, Look, Sequencer
+from oarlock._controller.commands.sequencer import Sequencer
+from oarlock._controller.commands.window import LOOK_S, Look
 from oarlock._controller.generation import Generation
 from oarlock._os.latch import Latch
 from oarlock._protocol.commands import CALL, DEFINE

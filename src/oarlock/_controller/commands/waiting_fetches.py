@@ -13,7 +13,7 @@ from oarlock._controller.commands.lines import Entry, Reason
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, Ref
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import Look
+from oarlock._controller.commands.window import Look
 
 Gate: TypeAlias = Any
 """That of gate.py, which imports this module."""
