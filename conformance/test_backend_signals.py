@@ -270,3 +270,22 @@ def test_in_a_session_a_handler_finds_no_half_of_a_failed_operation(tmp_path, is
         return (dist.recv if dist.get_rank() else dist.send)(torch.from_numpy(weights), 1 - dist.get_rank())
 
     assert kinds_seen_after_a_cut(tmp_path, fill, preload=["torch"]) == "1"
+
+
+def test_a_failed_irecv_that_got_nothing_leaves_its_tensor_alone(tmp_path):
+    source = """
+signal.signal(signal.SIGTERM, lambda *_: None)
+x = torch.zeros(1)
+if dist.get_rank():
+    dist.recv(x, 0)
+    os.kill(os.getpid(), signal.SIGKILL)
+reply = dist.irecv(x, 1)
+dist.send(x.add_(7), 1)
+try:
+    reply.wait()
+finally:
+    print(x.item())
+"""
+    with pytest.raises(subprocess.CalledProcessError) as caught:
+        run_script(tmp_path, source)
+    assert caught.value.stdout == "[rank 0] 7.0\n"

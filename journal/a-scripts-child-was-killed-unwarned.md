@@ -10,6 +10,9 @@ From outside, a rank that has set a flag and waits for `xz` looks just like one 
 **Fix.** The relay signals a program only where it would have killed it: once the host's last rank has gone, or in the last second of the 30. It then waits up to 30 s for it, and holds back the last rank's exit code so that the command waits too.
 So no program gets a signal more than a second before the kill that it got before. A plain fork gets none: it has its parent's handler and an old copy of the weights, and would write them over the parent's save.
 
+**Mistakes in that fix.** An independent check of it, run by a model, found that a spawned pool's worker, which imports the script again, saved its initial state over the rank's. The children of `multiprocessing` and loky now get no signal either.
+And a second Ctrl-C waited out the added 30 s.
+
 **Cost.** A stop may take 59 s. A leftover program that catches SIGTERM and goes on delays a restart by 30 s. A job that succeeds waits for nothing.
 
 **Open.** A wrapper that outlives the signal keeps it from its trainer for 29 s, which is too late under a scheduler that allows 30. With a frozen rank on its host, or no relay, the job ends without the signal.

@@ -177,6 +177,31 @@ def test_a_fork_does_not_run_its_parents_handler_after_the_parents_save(tmp_path
     assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved new 0", "saved new 1"]
 
 
+def test_a_spawned_worker_does_not_run_the_scripts_handler_either(tmp_path):
+    source = """
+        import multiprocessing
+        signal.signal(signal.SIGTERM, lambda *_: (note(f"saved {__name__} "), os._exit(143)))
+        if __name__ == "__main__":
+            multiprocessing.get_context("spawn").Process().start()
+        else:
+            note("ready")
+        while True:
+            time.sleep(0.01)
+    """
+    saved = saves(tmp_path, source, lambda command: command.terminate())
+    assert saved == ["saved __main__ 0", "saved __main__ 1"]
+
+
+def test_a_second_ctrl_c_waits_for_no_trainer(tmp_path):
+    def interrupt_twice(command):
+        command.terminate()
+        until(lambda: len(notes(tmp_path, "saving")) == 2, 60)
+        command.send_signal(signal.SIGINT)
+
+    source = with_trainer("pass").replace('note("saved")', 'note("saving"), time.sleep(20), note("saved")')
+    assert saves(tmp_path, source, interrupt_twice) == []
+
+
 def test_a_script_may_wrap_its_output_anew(tmp_path):
     source = """
         import io

@@ -20,25 +20,15 @@ _T = TypeVar("_T")
 _under_way: set[threading.RLock] = set()
 
 
-def keep(arrays: list[np.ndarray]) -> Callable[[], None]:
-    """Returns what puts them back."""
-    spares = [contiguous(array, current_health().moved, array.dtype) for array in arrays]
-
-    def undo() -> None:
-        for array, spare in zip(arrays, spares, strict=True):
-            array[...] = spare
-
-    return undo
-
-
 def run_with_spares(run: Callable[[], _T], arrays: list[np.ndarray]) -> _T:
-    undo = keep(arrays)
+    spares = [contiguous(array, current_health().moved, array.dtype) for array in arrays]
     with (writing := threading.RLock()):
         try:
             _under_way.add(writing)
             return run()
         except (SessionEnded, OverflowError):
-            undo()
+            for array, spare in zip(arrays, spares, strict=True):
+                array[...] = spare
             raise
         finally:
             _under_way.discard(writing)

@@ -19,6 +19,7 @@ from oarlock._io.loop import Loop
 from oarlock._os.process_stat import is_plain_fork
 from oarlock._protocol.timing import KILL_AFTER_S, SCRIPT_EXIT_S, now_s
 
+_IMPORT_THEIR_PARENT = b"\0from multiprocess", b".popen_loky_posix\0"
 _SAME_STOP_S = 2.0
 _LAST_CALL_S = SCRIPT_EXIT_S - KILL_AFTER_S
 """The controller must hear of the added time before its own limit."""
@@ -98,13 +99,18 @@ class ScriptSignals:
 
 
 def _programs_that_catch(ancestor: int, number: int) -> list[int]:
-    """A plain fork has its parent's handler, which could write the fork's old state over a good save."""
     found = []
     for pid in descendants(ancestor):
         with contextlib.suppress(OSError):
-            if _catches(pid, number) and not is_plain_fork(pid):
+            if _catches(pid, number) and not _is_its_parents_copy(pid):
                 found.append(pid)
     return found
+
+
+def _is_its_parents_copy(pid: int) -> bool:
+    """It has its parent's handler, which could write the copy's old state over a good save."""
+    command = Path(f"/proc/{pid}/cmdline").read_bytes()
+    return is_plain_fork(pid) or any(each in command for each in _IMPORT_THEIR_PARENT)
 
 
 def _catches(pid: int, number: int) -> bool:

@@ -31,7 +31,7 @@ from oarlock._collectives.group import Group
 from oarlock._collectives.handles import communicating_for_torch
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
-from oarlock._collectives.spares import keep, run_with_spares
+from oarlock._collectives.spares import run_with_spares
 from oarlock._compat.signals import saving_signals
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._compat.torch_distributed import (
@@ -348,10 +348,9 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
         p2p, array = current().p2p, target(as_bits_if_opaque(tensor))
-        undo = keep([array]) if saving_signals and array.flags.c_contiguous else None
         transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
         into = None if array.flags.c_contiguous else array
-        work = TransferWork(p2p, transfer, self._members.ranks, into, undo)
+        work = TransferWork(p2p, transfer, self._members.ranks, into)
         return show_to_graphs(self._message(work), [tensor])
 
     # Torch's older names for the same methods.

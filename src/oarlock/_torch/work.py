@@ -141,27 +141,14 @@ class TransferWork(dist.Work):  # type: ignore[misc]
     """An `isend`, or an `irecv` whose wait may copy to `into`. `ranks` are the members' in the session."""
 
     def __init__(
-        self,
-        p2p: PointToPoint,
-        transfer: Transfer,
-        ranks: list[int],
-        into: np.ndarray | None,
-        undo: Callable[[], None] | None = None,
+        self, p2p: PointToPoint, transfer: Transfer, ranks: list[int], into: np.ndarray | None
     ) -> None:
         super().__init__()
         self._p2p, self._transfer, self._ranks, self._into = p2p, transfer, ranks, into
-        self._undo = undo
 
     @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
-        try:
-            _wait(self._p2p.wait, self._transfer, timeout)
-        except SessionEnded:
-            if undo := self._undo:
-                self._undo = None
-                undo()
-            raise
-        self._undo = None
+        _wait(self._p2p.wait, self._transfer, timeout)
         if (into := self._into) is not None:
             into[...], self._into = self._transfer.buffer.reshape(into.shape), None
         work_registry.note_waited(self)

@@ -84,6 +84,8 @@ class Attempt:
             self._wait(lambda: session.ending or self._errors or session._is_idle(), math.inf)
             status = self._let_scripts_exit()
         finally:
+            if self._stop.kill_at == -math.inf and self._generation.output.exit_delay_s >= SCRIPT_EXIT_S:
+                session._hurry("oarlock run has ended the job")
             session._end("oarlock run has ended the job", keep_slots=False)
             self._stop.scripts_run = False
         if not status:
