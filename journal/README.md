@@ -713,6 +713,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [TLS made slow links look silent](tls-made-slow-links-look-silent.md) | Part of a record counted as no bytes, on five kinds of link. |
 | [A first message needs its receiver's interpreter](a-first-message-needs-its-receivers-interpreter.md) | A small one goes through the agent. Any other dial is a wait for the worker. |
 | [A push to a host that is listed by name](a-push-to-a-named-host.md) | It makes no lookup. No bug. |
+| [The kernel's counters cannot time a link to a held reader](the-kernel-cannot-time-a-held-reader.md) | A full socket looks the same on a sound link and a silent one. |
 | [A stalled folder blocked a process near its `ulimit -v`](a-stall-blocked-a-process-near-its-limit.md) | A native thread tries the files first. |
 | [`close` waited for a worker in a frozen cgroup](close-waited-for-a-frozen-cgroup.md) | Heartbeats go on through the exit. |
 | [A link that trickles is never failed](a-link-that-trickles.md) | A least rate would end sound work. Open. |

@@ -12,7 +12,7 @@ It costs a request to the store for each slice of such a wait, in scripts only.
 The next message tries the link again. All go through one queue on the receiver's host, so none overtakes. That carries up to 1 MiB, as a link's buffer would.
 
 **A receiver that hangs with its GIL.** The monitor excused such a dial for all of the hold, so a first sum with a hung member was left to `command_timeout_s`. A dial for a collective, or for a message
-that no buffer would take, is now a wait for that worker while it holds its GIL. So it is judged as it is without TLS.
+that no buffer would take, is now a wait for that worker while it holds its GIL. So it is judged as it is without TLS, unless the command does not wait for the dialling thread.
 
 **Rejected.**
 

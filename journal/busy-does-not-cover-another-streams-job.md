@@ -11,6 +11,8 @@ The relay counts their wake-ups with the stream's own. The list ends with the co
 
 A stream that opened during the hold had no thread at all, and was called stuck too. An idle stream is now excused with no count.
 
+**A mistake.** A job could join its own thread before its submitter had named the job, and that thread was then missed in 4 runs of 20. A new helper now brings whatever it is already waiting for.
+
 **Rejected.**
 
 - Excusing a stream whenever any thread asks for the GIL, or any that the command has started. The runtime's own threads always do, and so does a progress bar's, which would hide a real hang for all of `busy`.

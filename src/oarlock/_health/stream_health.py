@@ -175,11 +175,20 @@ class StreamHealth:
             command, (noted_in, known) = health.command, health._helpers
             known = known if noted_in == command else {}
             if (caller == health._thread or caller in known) and threads - known.keys() and self.is_original:
-                found = filter(None, map(thread_with_id, threads))
-                alive = {each: native for each, native in known.items() if thread_with_id(each)}
-                known = alive | {each.ident or 0: each.native_id or 0 for each in found}
-                health._helpers = command, known
-                health.row.show_helpers(command, list(known.values()))
+                health._add_helpers(command, known, threads)
+
+    def _add_helpers(self, command: int, known: dict[int, int], threads: Sequence[int]) -> None:
+        """Takes no lock. Each writer looks again afterwards."""
+        for each in [*known, *threads]:
+            if thread := thread_with_id(each):
+                known[each] = thread.native_id or 0
+            else:
+                known.pop(each, None)
+        if self.is_command_thread():
+            self._helpers = command, known
+        shown = None
+        while shown != (latest := (self._helpers[0], list(self._helpers[1].values()))):
+            self.row.show_helpers(*(shown := latest))
 
     def has_other_callers(self) -> bool:
         """Whether another of this worker's streams has ever called a function of the program's."""

@@ -95,7 +95,7 @@ def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
         backlog.jobs[job] = None
         vars(job)[_HAS_A_THREAD] = len(backlog.jobs) <= len(threads)
         vars(job)[_POOLS_THREADS] = threads
-        note_helpers(threads)
+        _note_chains(threads)
         job.add_done_callback(backlog.forget)
         return job
 
@@ -131,13 +131,23 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
     def wait(self: Any, timeout: float | None = None) -> Any:
         try:
             _awaited[threading.get_ident()] = node_of(self)
-            _note_helpers(_threads_behind(node_of(self)))
+            _note_chains(_threads_behind(node_of(self)))
             return original(self, timeout)
         finally:
             _awaited.pop(threading.get_ident(), None)
             del self  # Or a job's error would refer to itself, through this frame.
 
     setattr(cls, name, wait)
+
+
+def _note_chains(threads: Sequence[int]) -> None:
+    """A helper may have begun a wait of its own before it was known as one."""
+    seen = set[int]()
+    while threads:
+        _note_helpers(threads)
+        seen.update(threads)
+        nodes = filter(None, map(_awaited.get, threads))
+        threads = [each for node in nodes for each in _threads_behind(node) if each not in seen]
 
 
 def _threads_behind(node: _Node) -> Sequence[int]:
