@@ -7,6 +7,7 @@
   One of only the young objects misses the cycle once another stream's collection has aged it.
 - **Fix.** As a command ends, the worker does the collector's sum for those few objects: the call's functions, cells and globals, and the small containers between them. One whose references all come from the others, and that nothing in use leads to, is garbage.
   Any other holder, even a weak one, counts as a use. So a miss can only keep memory, and never take a variable from live code.
+- An independent check of this fix, run by a model, found that it took 230 us for a helper that read a table of 12 entries. It is now done only for functions that may have captured a `Ref`, or a large array, and level by level.
 - **Still open.** A cycle that is in use at that moment, as when the command returns its helper, is left to the collector. So is one through an instance, or a container of over 64 items.
 - **Cost.** See [the costs](what-the-fixes-of-0.8-cost.md).
 - **Tests.** tests/codec/test_cycles.py.

@@ -7,6 +7,7 @@
 **Cause.** Each save made the serving stream wait in the middle of a step, so one rank waited in `send`, and the other for a sum with it.
 
 **Fix.** A blocking save takes a turn among that stream's steps, as `recover` does, and waits up to 2 s for it.
+An independent check of this fix, run by a model, found that the turn also told `recover()` that the saver's plain stages were whole, so another thread could discard their value, and a request got the next one's. It no longer does.
 
 **Still open.** An `aio` save cannot wait, since later `aio` calls would then overtake it, and change what it saves.
 

@@ -8,6 +8,6 @@
 
 **Fix.** All tensors of a group are detached from one, which shares its counter. Torch does not say whether the sender's shared one, so they always do: that can only refuse a backward pass.
 
-**Cost.** Two more calls of torch for each overlapping tensor.
+**Cost.** Two more calls of torch for each overlapping tensor. An independent check of this fix, run by a model, found that it does refuse a sound program: two models whose parameters lie in one flat vector, sent with that vector, and updated in turn. That is kept, with an upgrade step, since the other guess gives wrong gradients.
 
 **Test.** `test_autograd_sees_a_write_through_another_view`.

@@ -52,6 +52,11 @@ def test_a_dropped_value_that_a_helper_function_has_read_is_freed_at_once(sessio
     assert session.call(lambda watch: watch() is None, script["watch"]).get()
 
 
+def test_so_is_a_copy_of_a_large_array(session):
+    source = "weights = numpy.ones(1 << 16)\nwatch = s.call(lambda: first() and weakref.ref(weights))"
+    assert session.call(lambda watch: watch() is None, run(SCRIPT + source, s=session)["watch"]).get()
+
+
 @pytest.mark.parametrize(
     ("kept", "use"),
     [

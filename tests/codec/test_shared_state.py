@@ -112,6 +112,20 @@ def test_every_sum_is_of_one_version_whatever_changes_on_other_streams(callers, 
     assert len(set.union(*sums)) > 20
 
 
+def test_a_class_that_changes_while_a_call_is_captured_gives_all_ranks_one_version():
+    class Meanwhile:
+        def __reduce__(self):
+            script["Model"].attribute = script["CONSTANT"] = 1
+            return int, ()
+
+    script = run(VERSIONS)
+    with oarlock.Session(2) as session:
+        model = session.call(script["Model"])
+        session.on(0).send(id, [script["Model"], Meanwhile()])
+        first, second = session.call(lambda model: model.read(), model).gather()
+    assert first == second
+
+
 @pytest.mark.parametrize("change", [0, 2])
 def test_ctrl_c_never_lets_a_change_pass_without_its_barrier(change):
     source = """

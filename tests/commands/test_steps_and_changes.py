@@ -262,3 +262,21 @@ def test_a_step_whose_first_call_a_change_has_overtaken_is_not_refused():
         Scaled.weight = 1
         assert session.call(Scaled.run, scaled).get() == 2
         assert [each.get() for each in asyncio.run(overtake())] == [200, 200]
+
+
+@pytest.mark.parametrize("options", [{}, ()])
+def test_a_request_that_a_method_reads_as_a_variable_may_fail_on_one_rank(options):
+    class Model:
+        def run(self):
+            return tokens + len(options)
+
+    tokens, answers = 0, []
+    with oarlock.Session(2, on_error=bool) as session:
+        model = session.call(Model)
+        for texts in ("12", "3x", "56"):
+            with session.step():
+                tokens = session.call(lambda texts: int(texts[oarlock.rank()]), texts)
+            with session.step():
+                answer = session.call(Model.run, model).fetch(1)
+            answers.append(answer.exception().type_name if answer.exception() else answer.result())
+    assert answers == [2, "ValueError", 6]

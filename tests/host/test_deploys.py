@@ -102,7 +102,7 @@ def install(tmp_path, monkeypatch):
             shutil.rmtree(old)
         (folder / f"{name}.py").write_text(f"SCALE = {scale}\n")
         (records := folder / f"{name}-{version}.dist-info").mkdir()
-        (records / "RECORD").write_text(f"{name}.py,,\r\n")
+        (records / "RECORD").write_text(f"{name}.py,sha256={scale},\r\n")
 
     return install
 
@@ -125,3 +125,12 @@ def test_ranks_may_import_a_new_package_beside_one_that_was_upgraded(install):
         install("other", "2.0", 2)
         install("layer", "1.0", 100)
         assert session.call(scale).gather() == [100, 100]
+
+
+def test_ranks_do_not_import_two_versions_of_a_new_package(install):
+    with oarlock.Session(2) as session:
+        install("layer", "1.0", 1)
+        assert session.on(0).call(scale).get() == 1
+        install("layer", "2.0", 100)
+        with pytest.raises(oarlock.CommandError, match="layer has been installed anew"):
+            session.call(scale).gather()

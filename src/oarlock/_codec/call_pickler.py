@@ -66,6 +66,7 @@ class CallPickler(Pickler):
         "stand_ins",
         "tokens",
         "used_tokens",
+        "versions",
         "with_attributes",
     )
 
@@ -78,6 +79,8 @@ class CallPickler(Pickler):
         self.stand_ins: aliases.StandIns | None = None
         self.captures: dict[Any, Any] = {}
         """What each function and class captured, so that every pass over one call writes the same."""
+        self.versions: dict[int, SentClass] = {}
+        """Likewise by a class's id, since another thread may change it between passes."""
         self.tokens: dict[int, bytes] | None = None
         """By id, those of the constants in its classes' variables. The first pass has only a guess."""
         self.also: methods.Values | None = None
@@ -182,7 +185,8 @@ class CallPickler(Pickler):
         """The class, or its method of that name."""
         if method:
             self.named_a_method = True
-        sent = self._sent.current_class(cls)
+        if not (sent := self.versions.get(id(cls))):
+            sent = self.versions[id(cls)] = self._sent.current_class(cls)
         self.pins.append(sent)
         self.classes.append(sent)
         if self.tokens is None:
@@ -278,7 +282,7 @@ class CallPickler(Pickler):
     def _owners_in(self, value: Any) -> set[Any]:
         probe = CallPickler(self._sent)
         probe.captures = {key: entry if type(key) is int else None for key, entry in self.captures.items()}
-        probe.methods_alone = self.methods_alone
+        probe.methods_alone, probe.versions = self.methods_alone, self.versions
         probe.dump(value)
         return {sent.version for sent in probe.classes} | {*map(id, probe.functions)}
 

@@ -13,7 +13,7 @@ import weakref
 from collections import Counter
 from collections.abc import Iterable
 from functools import partial
-from itertools import chain
+from itertools import compress
 from types import CellType, FunctionType
 from typing import Any
 
@@ -39,19 +39,20 @@ def release(filled: Filled) -> None:
         return
     _add_what_they_lead_to(found)
     # The counts are of one instant. A thread that the command has left running may change the links.
-    links, counts = _links_among(found), _count_references(found)
-    if links != _links_among(found):
-        return
-    inner = Counter(chain.from_iterable(links.values()))
-    in_use = [key for key, count in zip(found, counts, strict=True) if count != _UNREFERRED + inner[key]]
-    in_use += [key for key in found if weakref.getweakrefcount(found[key])]
+    links, counts = _links_from(found.values()), _count_references(found)
+    inner, garbage = Counter(links), set(found)
+    in_use = {key for key, count in zip(found, counts, strict=True) if count != _UNREFERRED + inner[key]}
+    in_use.update(compress(found, map(weakref.getweakrefcount, found.values())))
     while in_use:
-        in_use += links.pop(in_use.pop(), ())
-    for function in [found[key] for key in links if type(found[key]) is FunctionType]:
-        if id(function.__globals__) in links:
+        garbage -= in_use
+        in_use = garbage.intersection(_links_from(map(found.__getitem__, in_use)))
+    if links != _links_from(found.values()):
+        return
+    for function in [found[key] for key in garbage if type(found[key]) is FunctionType]:
+        if id(function.__globals__) in garbage:
             function.__globals__.clear()
         for cell in function.__closure__ or ():
-            if id(cell) in links:
+            if id(cell) in garbage:
                 cell.cell_contents = None
 
 
@@ -63,19 +64,16 @@ def _count_references(found: dict[int, Any]) -> list[int]:
 
 
 def _add_what_they_lead_to(found: dict[int, Any]) -> None:
-    queue = list(found.values())
-    for holder in queue:
-        for each in gc.get_referents(holder):
-            if id(each) not in found and len(found) < _MOST_OBJECTS and _is_followed(each):
-                found[id(each)] = each
-                queue.append(each)
+    level = found
+    while level and len(found) < _MOST_OBJECTS:
+        reached = filter(gc.is_tracked, gc.get_referents(*level.values()))
+        level = {id(each): each for each in reached if id(each) not in found and _is_followed(each)}
+        found |= level
 
 
 def _is_followed(value: Any) -> bool:
     return id(kind := type(value)) in _FOLLOWED and (kind not in _CONTAINERS or len(value) <= _MOST_ITEMS)
 
 
-def _links_among(found: dict[int, Any]) -> dict[int, list[int]]:
-    return {
-        key: [*filter(found.__contains__, map(id, gc.get_referents(each)))] for key, each in found.items()
-    }
+def _links_from(holders: Iterable[Any]) -> list[int]:
+    return list(map(id, gc.get_referents(*holders)))

@@ -23,7 +23,7 @@ from oarlock._codec.classes import ClassRecord
 from oarlock._codec.copied_modules import checked, watched
 from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
-from oarlock._codec.namespaces import kept, load_or_undo
+from oarlock._codec.namespaces import kept, load_or_undo, watch_for_cycles
 from oarlock._codec.pickler import enum_member
 from oarlock._native import call_in_turn, call_positional
 
@@ -33,6 +33,8 @@ a tuple of its key. POSITIONAL is a head, as `head_of` makes it, and the marshal
 name or a definition's number, arguments and keywords, with arrays after them. The others are one pickle,
 alone or with its buffers."""
 
+_SMALL_BYTES = 64 << 10
+"""What a call of this size has captured, but for refs, can wait for Python's collector."""
 _IMPORT_REMEDY = (
     "Each host must be able to import that module. Install it there, or send it along with "
     "Session(..., py_modules=[module]).\n"
@@ -143,16 +145,16 @@ class Decoder:
     def __init__(
         self,
         resolve: Callable[[int], Any],
-        is_withdrawal: Callable[[Exception], bool],
+        is_unloaded: Callable[[Exception], bool],
         on_progress: Progress | None = None,
         before_call: Callable[[], object] = bool,
     ) -> None:
         self._resolve, self._on_progress, self._before_call = resolve, on_progress, before_call
-        self._is_withdrawal = is_withdrawal
+        self._is_unloaded = is_unloaded
         self.on_call: Callable[[Any], object] | None = None
         """Gets each function just before it runs."""
         self._definitions, self._classes = _Definitions(), _Classes()
-        self._seeds = seeds(self._definitions, self._classes.__getitem__, resolve)
+        self._seeds = seeds(self._definitions, self._classes.__getitem__, self._resolve_and_watch)
         _decoders.append(weakref.ref(self))
         tables = known_places, look_up, self._definitions, resolve, before_call
         self._call_positional, self.call_in_turn = (
@@ -226,13 +228,22 @@ class Decoder:
         return []
 
     def _resolve_variable(self, is_final: bool, key: int) -> Any:
-        """Raises only if the command will, here. One that needs a withdrawn result may never come."""
+        """Raises only for a value that could not be loaded. A failed request must not split a change."""
         try:
             return self._resolve(key)
         except Exception as error:
-            if is_final or self._is_withdrawal(error):
+            if is_final or not self._is_unloaded(error):
                 return Unavailable()
             raise
+
+    def _resolve_and_watch(self, key: int) -> Any:
+        watch_for_cycles()
+        return self._resolve(key)
+
+    def _load_block(self, block: Any) -> Any:
+        if len(block) > _SMALL_BYTES:
+            watch_for_cycles()
+        return load(block, self._on_progress, self._seeds)
 
     def _function(self, name: str | int) -> Any:
         return functions.build(self._definitions, name, {}, 0, ()) if isinstance(name, int) else look_up(name)
@@ -251,7 +262,7 @@ class Decoder:
         elif form == PICKLE:
             function, args, kwargs = load_or_undo(pickle.loads, payload, buffers=self._seeds)
         else:
-            function, args, kwargs = load_or_undo(load, payload, self._on_progress, self._seeds)
+            function, args, kwargs = load_or_undo(self._load_block, payload)
         self._before_call()
         if self.on_call:
             self.on_call(function)

@@ -16,7 +16,6 @@ from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 from oarlock._codec import compiled, copied_modules, namespaces
-from oarlock._codec.cycles import may_lead_back
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.namespaces import Empty
 from oarlock._codec.sent_modules import EDITED, check_code, check_globals, is_edited
@@ -219,8 +218,7 @@ def fill(function: FunctionType, captured: Captured) -> None:
         if EDITED in namespace:
             check_globals(namespace, values)
         namespace.update(values)
-        if may_lead_back([*values.values(), *cells]):
-            namespaces.note_filled(function)
+        namespaces.note_filled(function, values, cells)
     if cells:
         closure: Any = function.__closure__
         for index, value in enumerate(cells):

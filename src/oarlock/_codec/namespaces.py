@@ -15,7 +15,7 @@ from functools import lru_cache, partial
 from types import FrameType, FunctionType
 from typing import Any
 
-from oarlock._codec.cycles import Filled
+from oarlock._codec.cycles import Filled, may_lead_back
 from oarlock._codec.sent_modules import EDITED, check_globals
 from oarlock._compat.bytecode import variables_by_offset
 
@@ -75,6 +75,7 @@ class _Loading(threading.local):
     """Functions, each with its arguments."""
     held: _Withheld | None = None
     filled: Filled | None = None
+    is_watching = False
 
 
 _loading = _Loading()
@@ -93,7 +94,7 @@ def load_or_undo(load: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
             restore(*arguments)
         raise
     finally:
-        _loading.undo = None
+        _loading.undo, _loading.is_watching = None, False
         if _loading.held:
             _stop_withholding()
 
@@ -104,9 +105,13 @@ def collect_filled() -> Filled:
     return _loading.filled
 
 
-def note_filled(function: FunctionType) -> None:
-    """Not those that a command unpickles itself, since it may last."""
-    if _loading.undo is not None and _loading.filled is not None:
+def watch_for_cycles() -> None:
+    """The rest of the call that is being loaded may capture something large."""
+    _loading.is_watching = True
+
+
+def note_filled(function: FunctionType, values: dict[str, Any], cells: list[Any]) -> None:
+    if _loading.is_watching and _loading.filled is not None and may_lead_back([*values.values(), *cells]):
         _loading.filled.append((weakref.ref(function), function.__globals__))
 
 

@@ -73,7 +73,7 @@ class Executor:
         self._health, self._source, self._replier, self._receiver = health, source, replier, receiver
         # The lease is checked again after decoding, which can take any time.
         before_call = functools.partial(begin_call, health, health.done.leased, health.worker)
-        self._decoder = Decoder(resolve, _is_for_a_withdrawal, health.moved, before_call)
+        self._decoder = Decoder(resolve, _is_for_want_of_a_load, health.moved, before_call)
         self._first_key = key_of(health.stream, 0)
         self._eager_until, self._mask_bytes = 0, (health.size + 7) // 8
         self._last_collective_in = 0

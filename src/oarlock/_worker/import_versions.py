@@ -26,7 +26,7 @@ from oarlock._os.file_changes import has_changed_since
 from oarlock._protocol.module_commands import digest_of, is_preloading
 from oarlock._store.client import Store
 from oarlock._store.protocol import UNCOUNTED
-from oarlock._worker.upgrades import Upgrades
+from oarlock._worker.upgrades import Upgrades, name_of
 from oarlock.errors import OarlockError, Refused
 
 _TICK_S = 2
@@ -45,6 +45,7 @@ class ImportVersions:
 
     def __init__(self, store: Store, rank: int, host: str) -> None:
         self._host, self._imported = host, set[str]()
+        self._new_packages: dict[str, bytes] = {}
         self._store, self._rank, self._pid, self._began_s = store, rank, os.getpid(), time.time() - _TICK_S
         folders = *site.getsitepackages(), site.getusersitepackages()
         own = os.path.dirname(os.__file__), Path(__file__).parents[1]
@@ -78,11 +79,23 @@ class ImportVersions:
         top = name.partition(".")[0]
         if top != "oarlock" and top not in sys.stdlib_module_names and (files := self._upgrades.files()):
             spec = PathFinder.find_spec(name, path)
-            if spec and spec.origin in files:
+            if spec and spec.origin in files and self._is_second(files[spec.origin]):
                 raise Refused(
-                    f"{files[spec.origin]} has been installed anew during this session, and ranks may have "
-                    f"imported the earlier {name}. Call restart() to give all ranks the new one"
+                    f"{name_of(files[spec.origin])} has been installed anew during this session, and ranks "
+                    f"may have imported the earlier {name}. Call restart() to give all ranks the new one"
                 )
+
+    def _is_second(self, records: str) -> bool:
+        """Of a package that is new in this generation, the first version that any rank imports counts."""
+        if self._upgrades.had(package := name_of(records)):
+            return True
+        with contextlib.suppress(OarlockError, OSError):
+            own = xxh3_64_hexdigest(Path(records, "RECORD").read_bytes()).encode()
+            if not (first := self._new_packages.get(package)):
+                first = self._store.compare_set(f"{UNCOUNTED}{package}@{self._host}", None, own)[1] or own
+                self._new_packages[package] = first
+            return own != first
+        return False
 
     def _execute(self, loader: Any, file: str, module: ModuleType) -> None:
         """A version counts only while some rank's import of it has not failed."""

@@ -27,15 +27,18 @@ class Upgrades:
         return found
 
     def files(self) -> dict[str, str]:
-        """Each with its package's name. One that was not there at first is no upgrade."""
+        """Those that have been installed since the start, each with the folder of its package's records."""
         if (times := self._times()) != self._seen:
-            names, files, records = set(map(_name_of, self._first)), dict[str, str](), self._records()
+            files, records = dict[str, str](), self._records()
             changed = {path: at_ns for path, at_ns in records.items() if at_ns != self._first.get(path)}
-            for path in (each for each in changed if _name_of(each) in names):
-                files |= dict.fromkeys(_listed_in(path), _name_of(path))
+            for path in changed:
+                files |= dict.fromkeys(_listed_in(path), path)
             # An installer writes its record last.
             self._files, self._seen = files, times if all(changed.values()) else []
         return self._files
+
+    def had(self, package: str) -> bool:
+        return package in map(name_of, self._first)
 
 
 def _modified_ns(path: str) -> int:
@@ -45,7 +48,7 @@ def _modified_ns(path: str) -> int:
         return 0
 
 
-def _name_of(path: str) -> str:
+def name_of(path: str) -> str:
     return os.path.basename(path).partition("-")[0].lower().replace(".", "_")
 
 

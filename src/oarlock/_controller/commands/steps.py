@@ -124,6 +124,9 @@ class Steps(Turns):
 class Step(Turns):
     """One `with` or `async with` statement's. Leaving the first is one native call, safe from Ctrl-C."""
 
+    ends_earlier_work = True
+    """Whether it shows that the caller's commands outside blocks are whole."""
+
     def __init__(self, queue: CommandQueue, expiry_s: float = math.inf) -> None:
         super().__init__()
         self.steps, self._expiry_s = queue.sequencer.issuers.steps, expiry_s
@@ -260,7 +263,8 @@ class Step(Turns):
         self.number = next(self.steps.numbers)
         self.opener = weakref.ref(task_or_thread())
         self._waiting.release()
-        queue.sequencer.issuers.note_between_steps(calling_task())
+        if self.ends_earlier_work:
+            queue.sequencer.issuers.note_between_steps(calling_task())
         inside.set((*(each for each in inside.get() if each.is_open()), self))
 
     def _nearest_ahead(self, may_pass: bool) -> Step | None:

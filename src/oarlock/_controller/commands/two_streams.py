@@ -30,6 +30,7 @@ def between_steps(queue: CommandQueue, issue: Callable[[], Ref]) -> Ref:
     steps = queue.sequencer.issuers.steps
     if steps.last and not (steps.callers_step() or queue.streams.exclusive.callers_block):
         turn = Step(queue, time.monotonic() + STEP_PATIENCE_S)
+        turn.ends_earlier_work = False
         try:
             with turn:
                 return issue()
