@@ -7,11 +7,10 @@
 **Cause.** The controller named only ranks with a call to finish. The monitor also spared an idle rank with just one, which might still be arriving.
 
 **Fix.** A fetch is a rank's own work too, and [arriving bytes](a-slow-command-was-no-progress.md) are now progress, so such a rank needs no sparing.
-Any other rank that blocks the caller owes the passing of one command, as a free is.
 
-**Left as it was.** A rank with nothing of its own in the queue is not blamed while its GIL is held, or while it waits for another stream. That is some other stream's long call, which 0.7.0 allows.
-So a `__del__` that hangs with the GIL is still left to `command_timeout_s`.
+**Undone.** A rank with nothing of its own in the queue was made to owe the passing of each command, which reported the `__del__`. An independent check of that fix, run by a model,
+showed that it ended a slow finalizer inside `session.busy`. A free is issued later, by any thread, so no block covers it, and a library's `__del__` cannot call `oarlock.busy`. That hang stays open.
 
-**Tests.** `test_a_rank_that_hangs_outside_a_call_is_stuck_once_the_queue_behind_it_is_full`, and the next, in tests/health/test_needed_work.py.
+**Tests.** `test_a_rank_that_hangs_outside_a_call_is_stuck_once_the_queue_behind_it_is_full`, and the next two, in tests/health/test_needed_work.py.
 
-**Cost.** A healthy `__reduce__` or `__del__` of over `stall_timeout_s` now ends a generation whose other ranks it leaves idle behind a full queue, as a call does.
+**Cost.** A healthy `__reduce__` of over `stall_timeout_s` now ends a generation whose other ranks it leaves idle behind a full queue, as a call does.

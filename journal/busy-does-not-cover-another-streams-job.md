@@ -12,6 +12,7 @@ The relay counts their wake-ups with the stream's own. The list ends with the co
 A stream that opened during the hold had no thread at all, and was called stuck too. An idle stream is now excused with no count.
 
 **A mistake.** A job could join its own thread before its submitter had named the job, and that thread was then missed in 4 runs of 20. A new helper now brings whatever it is already waiting for.
+An independent check of the fix, run by a model, found three waits that named nobody: `futures.wait` or `wrap_future` for an earlier command's job, and any for a process pool's. They do now.
 
 **Rejected.**
 
@@ -21,6 +22,6 @@ A stream that opened during the hold had no thread at all, and was called stuck 
 **Limits.** A wait through a queue names nobody, as with messages. Only the last 64 helpers are kept.
 A job that hangs beside its pool's other jobs is reported only once the GIL is free or the other stream's `busy` is over.
 
-**Tests.** The last three in tests/health/test_needed_work.py.
+**Tests.** The last four in tests/health/test_needed_work.py.
 
-**Cost.** A few microseconds for each `submit`, `result` and `join` in a worker, and 512 bytes for each stream.
+**Cost.** About 10 microseconds, on a loaded machine, for each `submit`, `result` and `join` in a worker, and 512 bytes for each stream.

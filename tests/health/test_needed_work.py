@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from multiprocessing.pool import ThreadPool
 
 import pytest
@@ -76,11 +76,10 @@ def hold_on_another_stream(session, folder, seconds):
     until((folder / "held").exists)
 
 
-@pytest.mark.parametrize("where", ["a fetch", "a finalizer", "its GIL"])
-def test_a_rank_that_hangs_outside_a_call_is_stuck_once_the_queue_behind_it_is_full(where, tmp_path):
+def expect_a_hang_behind_a_full_queue(where, folder, command_timeout_s):
     with (
         pytest.raises(oarlock.WorkerStuck, match="commands queued up behind it") as caught,
-        oarlock.Session(3, stall_timeout_s=2, command_timeout_s=2 * rig.PROMISE_S) as session,
+        oarlock.Session(3, stall_timeout_s=2, command_timeout_s=command_timeout_s) as session,
     ):
         if where == "a fetch":
             (ref := session.on(0).call(HangsInAFetch)).fetch()
@@ -89,11 +88,21 @@ def test_a_rank_that_hangs_outside_a_call_is_stuck_once_the_queue_behind_it_is_f
             session.sync()
             del ref
         else:
-            hold_on_another_stream(session, tmp_path, 30)
+            hold_on_another_stream(session, folder, 30)
             session.on(0).send(int)
         fill_the_queue(session.on([1, 2]))
         fill_the_queue(session.on([1, 2]))
     assert caught.value.rank == 0
+
+
+@pytest.mark.parametrize("where", ["a fetch", "its GIL"])
+def test_a_rank_that_hangs_outside_a_call_is_stuck_once_the_queue_behind_it_is_full(where, tmp_path):
+    expect_a_hang_behind_a_full_queue(where, tmp_path, 2 * rig.PROMISE_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow one could not be declared")
+def test_a_rank_that_hangs_in_a_finalizer_is_stuck_once_the_queue_behind_it_is_full(tmp_path):
+    expect_a_hang_behind_a_full_queue("a finalizer", tmp_path, rig.PROMISE_S)
 
 
 @pytest.mark.long
@@ -173,6 +182,29 @@ def test_busy_covers_another_stream_whose_job_waits_for_the_gil(tmp_path):
         until(lambda: all((tmp_path / way).exists() for way in ways))
         session.on(1).call(load, tmp_path, 12).get()
         assert [each.result() for each in stepped] == [None] * len(ways)
+
+
+@pytest.mark.long
+def test_it_covers_a_job_of_an_earlier_command_or_of_a_process(tmp_path):
+    def submit(way):
+        pool = ProcessPoolExecutor(1) if way == "a process" else ThreadPoolExecutor(1)
+        return pool, pool.submit(until, (tmp_path / "held").exists)
+
+    async def finish(way, pool_and_job):
+        pool, job = pool_and_job
+        (tmp_path / f"{way} {oarlock.rank()}").touch()
+        with pool:
+            await asyncio.wrap_future(job) if way == "asyncio" else wait([job])
+        oarlock.barrier()
+
+    ways = "a process", "asyncio", "wait"
+    with oarlock.Session(2) as session:
+        jobs = {way: session.call(submit, way) for way in ways}
+        session.sync()
+        finished = [session.stream().call(finish, *each).fetch() for each in jobs.items()]
+        until(lambda: all((tmp_path / f"{way} 1").exists() for way in ways))
+        session.on(1).call(load, tmp_path, 10).get()
+        assert [each.result() for each in finished] == [None] * len(ways)
 
 
 @pytest.mark.long

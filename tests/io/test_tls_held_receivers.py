@@ -1,6 +1,7 @@
 """A worker's GIL delays its TLS handshakes. That neither holds up a small send, nor hides a hang."""
 
 import ctypes
+import os
 
 import numpy as np
 import pytest
@@ -13,14 +14,14 @@ from tests.support.processes import until
 pytestmark = pytest.mark.usefixtures("encrypted", "patient_placement")
 
 
-def hold_until_sent(folder):
+def hold_until_sent(folder, seconds=30):
     """Returns whether that came in time."""
-    wait = "for i in $(seq 300); do [ -e sent ] && exit; sleep .1; done; exit 1"
+    wait = f"for i in $(seq {10 * seconds}); do [ -e sent ] && exit; sleep .1; done; exit 1"
     return not ctypes.PyDLL(None).system(f"cd {folder}; touch held; {wait}".encode())
 
 
 def test_messages_before_and_after_the_link_opens_arrive_whole_and_in_order(tmp_path):
-    early = ["text", np.arange(50_000), list(range(70_000)), np.ones(2, [("field", "i4")])]
+    early = ["text", np.arange(4096), list(range(7000)), np.ones(2, [("field", "i4")])]
     late = [np.arange(1 << 20), "last"]
 
     def stage():
@@ -35,6 +36,31 @@ def test_messages_before_and_after_the_link_opens_arrive_whole_and_in_order(tmp_
     with rig.open_session(2, (1, 1)) as session:
         was_in_time, received = session.call(stage).get(1)
     assert was_in_time and all(map(np.array_equal, received, early + late))
+
+
+def test_such_messages_keep_no_descriptors_in_the_relay(tmp_path):
+    with rig.open_session(2, (1, 1)) as session:
+        descriptors = f"/proc/{session.call(os.getppid).get(1)}/fd"
+        streams = [session.stream() for _ in range(10)]
+        was_in_time = session.on(1).call(hold_until_sent, tmp_path)
+        until((tmp_path / "held").exists)
+        before = len(os.listdir(descriptors))
+        sends = [
+            each.on(0).call(lambda: [oarlock.send(np.ones(4000), 1) for _ in range(4)]) for each in streams
+        ]
+        assert [each.get() for each in sends] and len(os.listdir(descriptors)) <= before + len(streams) + 2
+        (tmp_path / "sent").touch()
+        assert was_in_time.get()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the receiver's handshake needs its GIL")
+def test_a_first_message_that_fits_a_links_buffer_does_not_wait_for_its_receivers_gil(tmp_path):
+    with rig.open_session(2, (1, 1)) as session:
+        was_in_time = session.on(1).call(hold_until_sent, tmp_path, 3)
+        until((tmp_path / "held").exists)
+        session.on(0).call(oarlock.send, bytes(50_000), 1).get()
+        (tmp_path / "sent").touch()
+        assert was_in_time.get()
 
 
 def test_recover_drops_such_a_message_of_a_failed_request(tmp_path):

@@ -13,8 +13,8 @@ from oarlock._io.byte_stream import ByteStream, Watch, socket_pair
 from oarlock._io.handshake import MAX_HELLO_BYTES
 
 PIECE_BYTES = MAX_HELLO_BYTES // 2
-ROOM_BYTES = 1 << 20
-"""As in a link's buffer. Each message counts as at least a piece, since each piece takes a descriptor."""
+MOST_MESSAGES = 4
+"""Of up to a piece each. Every piece is a handshake, and thousands would starve an agent's other diallers."""
 PATIENCE_S = 1.0
 """How long a sender first waits for the receiver's handshake."""
 _LOOK_S = 0.01

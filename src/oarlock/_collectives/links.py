@@ -34,6 +34,8 @@ from oarlock.errors import ChannelError, Refused
 
 _COLLECTIVES, _MESSAGES, _LISTENS, _ALERT = "collectives", "messages", "listens", "alert"
 _DETOUR = "detour"
+_BUFFER_BYTES = 1 << 20
+"""A larger message may have to wait for its receiver on any link."""
 _NEAR_US, _KERNEL_TICKS_NS = 64, 50_000_000
 ENDED_KEY = "oarlock.run/ended/{}"
 """In the store, once that rank's script has ended."""
@@ -67,8 +69,8 @@ class Partners:
     """Those that it has told that it listens."""
     alerts: dict[int, int] = field(default_factory=dict)
     """By peer, a command that has failed there."""
-    detoured_bytes: dict[int, int] = field(default_factory=dict)
-    """By peer, what it has been sent before its link opened."""
+    unanswered: dict[int, ByteStream] = field(default_factory=dict)
+    """By peer, the connection of an `OwnerIsAway`."""
     detours: dict[int, detour.DetourIn] = field(default_factory=dict)
     on_change: Callable[[], object] = bool
 
@@ -141,7 +143,7 @@ class Links:
     def for_collectives(self, peer: int, watch: Watch) -> ByteStream:
         """The lower rank dials, and the other calls `watch` while it waits. Call it once for a peer."""
         if self._health.rank < peer:
-            self._dialled.append(connection := self._dial(peer, _COLLECTIVES, socket_pair))
+            self._dialled.append(connection := self._dial(peer, _COLLECTIVES, socket_pair, blocks=True))
             self._measure(peer, connection)
         else:
             key = peer, self._health.stream, _COLLECTIVES
@@ -157,13 +159,19 @@ class Links:
             self._tell(peer, _DETOUR, piece)
             moved()
 
-        detoured = self.partners().detoured_bytes
-        detoured[peer] = detoured.get(peer, 0) + max(size_bytes, detour.PIECE_BYTES)
-        patience_s = detour.PATIENCE_S if detoured[peer] <= detour.ROOM_BYTES else math.inf
+        may_detour = size_bytes <= detour.PIECE_BYTES and self._health.row.sent[peer] < detour.MOST_MESSAGES
+        patience_s = detour.PATIENCE_S if may_detour else math.inf
+        # A helper's send holds nobody up until a thread waits for it, and that one shows its own wait.
+        blocks = size_bytes > _BUFFER_BYTES and not on_helper_thread()
+        if earlier := (unanswered := self.partners().unanswered).get(peer):
+            if may_detour and not earlier.rest(0):
+                return SocketTransport(detour.DetourOut(carry)), False
+            unanswered.pop(peer).close()
         try:
-            connection = self._dial(peer, _MESSAGES, ring_pair, patience_s=patience_s)
+            connection = self._dial(peer, _MESSAGES, ring_pair, patience_s=patience_s, blocks=blocks)
             self._measure(peer, connection)
-        except OwnerIsAway:
+        except OwnerIsAway as away:
+            (unanswered[peer],) = away.args
             self._health.stop_waiting()
             return SocketTransport(detour.DetourOut(carry)), False
         except _ScriptHasEnded:  # A small message needs no receiver, so it gets a link that nobody reads.
@@ -199,6 +207,7 @@ class Links:
         *,
         piece: bytes | None = None,
         patience_s: float = math.inf,
+        blocks: bool = False,
     ) -> ByteStream:
         """`make_pair` is for a peer that shares memory. Nothing follows a `piece`."""
         health, spec = self._health, self._health.spec
@@ -207,8 +216,6 @@ class Links:
         # The monitor times this wait. If it were not shown, peers would blame this worker for it.
         wait = partial(Wait, health.command, "a connection", dialing=peer)
         watch = partial(health.stall, wait())
-        # A helper's send holds nobody up until a thread waits for it, and that one shows its own wait.
-        blocks = patience_s == math.inf and not (purpose == _MESSAGES and on_helper_thread())
 
         def owners_watch() -> None:
             if purpose == _MESSAGES and self.has_ended(peer):

@@ -7,6 +7,7 @@ import functools
 import sys
 import threading
 import types
+from collections.abc import Callable
 from typing import Any
 
 _WAKE_NOBODY = "_call_check_cancel", "_discard_awaited_by"
@@ -34,10 +35,15 @@ def is_wrapped_for(loop: Any, job: Any) -> bool:
     return any(each is not None and each.get_loop() is loop for each in copies)
 
 
+def process_managers() -> list[Any]:
+    """The thread of each `ProcessPoolExecutor` that settles its futures."""
+    table = getattr(sys.modules.get("concurrent.futures.process"), "_threads_wakeups", None)
+    return list(filter(None, [each() for each in table.keyrefs()])) if table else []
+
+
 def unfinished_process_jobs() -> list[Any]:
     """The futures of every `ProcessPoolExecutor`."""
-    managers = list(getattr(sys.modules.get("concurrent.futures.process"), "_threads_wakeups", ()))
-    return [item.future for each in managers for item in list(each.pending_work_items.values())]
+    return [item.future for each in process_managers() for item in list(each.pending_work_items.values())]
 
 
 def may_have_generators(loop: Any) -> bool:
@@ -79,13 +85,18 @@ def _awaited_with_timeout(task: Any) -> Any:
     return None
 
 
-def name_waiting_threads() -> None:
-    """Has `concurrent.futures.wait` and `as_completed` note which thread calls them, for `waiters_of`."""
+def name_waiting_threads(on_wait: Callable[[Any], object]) -> None:
+    """Has `concurrent.futures.wait` and `as_completed` note which thread calls them, for `waiters_of`.
+
+    `on_wait` gets each of their futures.
+    """
     base: Any = sys.modules["concurrent.futures._base"]
     install = base._create_and_install_waiters
 
     def install_and_name(*arguments: Any) -> Any:
         (waiter := install(*arguments)).thread = threading.get_ident()
+        for future in arguments[0]:
+            on_wait(future)
         return waiter
 
     base._create_and_install_waiters = install_and_name

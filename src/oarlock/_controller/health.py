@@ -164,14 +164,14 @@ class ControllerHealth:
 
     @contextlib.contextmanager
     def blocked(
-        self, stream: int, ranks: Callable[[], list[int]], is_blocking: bool = True, is_own: bool = True
+        self, stream: int, ranks: Callable[[], list[int]], is_blocking: bool = True
     ) -> Iterator[None]:
         """For any thread, while it waits for room in a window. `ranks` gives those with full queues.
 
         Without `is_blocking`, it says only that they have a backlog of their own.
         """
         since_ns = now_ns()
-        self._blocked[key := object()] = lambda: FullQueue(stream, ranks(), since_ns, is_blocking, is_own)
+        self._blocked[key := object()] = lambda: FullQueue(stream, ranks(), since_ns, is_blocking)
         try:
             yield
         finally:

@@ -15,7 +15,13 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any, TypeAlias
 
-from oarlock._compat.asyncio_futures import name_waiting_threads, settled_by, thread_with_id, waiters_of
+from oarlock._compat.asyncio_futures import (
+    name_waiting_threads,
+    process_managers,
+    settled_by,
+    thread_with_id,
+    waiters_of,
+)
 from oarlock._compat.imports import when_imported
 from oarlock._compat.multiprocessing_pools import (
     POOL_MODULE,
@@ -82,7 +88,7 @@ def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
     _track(threading.Thread, "join", lambda thread: thread.ident)
     _track(Future, "result", lambda future: future)
     _track(Future, "exception", lambda future: future)
-    name_waiting_threads()
+    name_waiting_threads(_note_wait)
     when_imported(_track_pools, POOL_MODULE)
     original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
     original_begin, original_cancel = Future.set_running_or_notify_cancel, Future.cancel
@@ -95,7 +101,6 @@ def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
         backlog.jobs[job] = None
         vars(job)[_HAS_A_THREAD] = len(backlog.jobs) <= len(threads)
         vars(job)[_POOLS_THREADS] = threads
-        _note_chains(threads)
         job.add_done_callback(backlog.forget)
         return job
 
@@ -113,6 +118,13 @@ def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
             time.sleep(POLL_S)
         return original_cancel(job)
 
+    @functools.wraps(original_add := Future.add_done_callback)
+    def add_done_callback(self: Future[Any], fn: Callable[[Future[Any]], object]) -> None:
+        """That is how asyncio waits. `submit` comes here too."""
+        _note_wait(self)
+        original_add(self, fn)
+
+    Future.add_done_callback = add_done_callback  # type: ignore[method-assign]
     Future.cancel = cancel  # type: ignore[method-assign, assignment]
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
     Future.set_running_or_notify_cancel = begin  # type: ignore[method-assign, assignment]
@@ -131,7 +143,7 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
     def wait(self: Any, timeout: float | None = None) -> Any:
         try:
             _awaited[threading.get_ident()] = node_of(self)
-            _note_chains(_threads_behind(node_of(self)))
+            _note_wait(node_of(self))
             return original(self, timeout)
         finally:
             _awaited.pop(threading.get_ident(), None)
@@ -140,9 +152,9 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
     setattr(cls, name, wait)
 
 
-def _note_chains(threads: Sequence[int]) -> None:
+def _note_wait(node: _Node) -> None:
     """A helper may have begun a wait of its own before it was known as one."""
-    seen = set[int]()
+    seen, threads = set[int](), _threads_behind(node)
     while threads:
         _note_helpers(threads)
         seen.update(threads)
@@ -151,7 +163,9 @@ def _note_chains(threads: Sequence[int]) -> None:
 
 
 def _threads_behind(node: _Node) -> Sequence[int]:
-    return [node] if isinstance(node, int) else getattr(node, _POOLS_THREADS, None) or pool_threads(node)
+    if isinstance(node, Future):
+        return vars(node).get(_POOLS_THREADS) or [each.ident for each in process_managers()]
+    return [node] if isinstance(node, int) else pool_threads(node)
 
 
 @contextlib.contextmanager

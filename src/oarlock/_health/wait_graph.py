@@ -241,7 +241,7 @@ class WaitGraph:
     ) -> None:
         """Members with a backlog, from when others first ran out of work or got far ahead."""
         for vertex in (member for member in members if member.rank in queue.ranks):
-            if (queue.is_blocking and vertex.report.idle) or (not queue.is_own and vertex.waits):
+            if queue.is_blocking and vertex.report.idle:  # Its commands may still be in the controller.
                 continue
             command = vertex.report.done + 1
             if vertex.outrun[0] != command:
@@ -249,9 +249,7 @@ class WaitGraph:
                 if not (moved := [m.moved_at for m in ahead]):
                     continue
                 vertex.outrun = command, min(moved)
-            # One that only passes over commands owes no more than that, and only while it can run Python.
-            passed_at = -math.inf if queue.is_own else max(vertex.moved_at, vertex.lacked_gil_at)
-            _await(awaited, vertex, max(since, vertex.outrun[1], passed_at), "commands queued up behind it")
+            _await(awaited, vertex, max(since, vertex.outrun[1]), "commands queued up behind it")
 
     def _stalls(self, awaited: _Awaited) -> Iterator[Obligation]:
         spec = self._spec

@@ -155,6 +155,9 @@ class WorkerPool:
         elif hello.route == "signal":
             self._scripts.pass_on(hello.body)
             stream.close()
+        elif hello.route == "link" and hello.closes:  # It may be queued for long, so it keeps no descriptor.
+            stream.close()
+            self.forwarders[hello.rank].forward(hello, ByteStream([]))
         elif stream.key and hello.route == "link" and self._table.row(hello.rank, 0).words[SCRIPT_HAS_ENDED]:
             # A small message needs no receiver, but that worker may have no interpreter left to shake hands.
             takeover.take_over_on(self._loop, stream, self._unread.append)

@@ -97,7 +97,10 @@ class PeerExhausted(ResourceExhausted):
 
 
 class OwnerIsAway(Exception):
-    """The process to which a connection was passed did not answer in time, and can never complete it."""
+    """The process to which a connection was passed did not answer in time, and can never complete it.
+
+    Its argument is that connection, which becomes readable when the process is back. The catcher closes it.
+    """
 
 
 class _HungUpOnHello(PeerClosed):
@@ -284,12 +287,14 @@ def dial(
     def watch_owner() -> None:
         (owners_watch or watch)()
         if stream.key and time.monotonic() > overdue_s:
-            raise OwnerIsAway
+            raise OwnerIsAway(stream)
 
     try:
         if answer.passed_on and not hello.closes:
             takeover.hand_over(stream, listening=False)
             finish(takeover.meet_owner(stream), stream, watch_owner)
+    except OwnerIsAway:
+        raise
     except BaseException as error:
         stream.close()
         if isinstance(error, ChannelError):

@@ -230,8 +230,6 @@ class FullQueue(Struct, array_like=True):
     ranks: list[int]
     since_ns: int
     is_blocking: bool = False
-    is_own: bool = True
-    """False if `ranks` may have nothing in it to run, or to send back."""
 
 
 class Push(Struct, array_like=True):

@@ -98,7 +98,7 @@ class Inbox:
         try:
             if hello.route == "stream":
                 self._streams.open(hello, stream)
-            elif not stream.fds:
+            elif not (stream.fds or hello.closes):
                 raise _no_descriptors()
             elif hello.route == "link":
                 self._links.accept(hello, stream)

@@ -100,7 +100,7 @@ class Window:
             generation.results.add(request)
         self._links.flush()
         with (
-            generation.health.blocked(self._stream, lambda: self._short_of(number, ranks), is_own=False),
+            generation.health.blocked(self._stream, lambda: self._backed_up(number, ranks, 1)),
             generation.health.blocked(
                 self._stream, lambda: self._backed_up(number, ranks, 1), is_blocking=False
             ),
@@ -117,16 +117,12 @@ class Window:
         self._sets.held_up = self._numbering.number + 1
         return True
 
-    def _short_of(self, number: int, ranks: Ranks) -> list[int]:
-        done = self._generation.results.done[self._stream]
-        return [rank for rank in ranks.order if done[rank] < number]
-
     def _backed_up(self, number: int, ranks: Ranks, place: int) -> list[int]:
         """Those short of a command that have work of their own at or after `place`. 1 is the next."""
         done, latest = self._generation.results.done[self._stream], self._sets.latest()
         if place == 1:
             latest = list(map(max, latest, self._sets.fetched))
-        return [rank for rank in self._short_of(number, ranks) if latest[rank] >= done[rank] + place]
+        return [rank for rank in ranks.order if done[rank] < number and latest[rank] >= done[rank] + place]
 
     def watch_backlog(self) -> None:
         """Call it regularly."""
