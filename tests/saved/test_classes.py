@@ -7,11 +7,13 @@ import pickle
 import shutil
 import subprocess
 import sys
+import types
 
 import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller.saved import routes
 from tests.support.sessions import run, works
 
 SCRIPT = """
@@ -332,3 +334,13 @@ with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
     print(session.restore(pickle.loads(bytes.fromhex(sys.argv[2]))).get() == markers())
 """
     assert run(SCRIPT + program, host, run(SCRIPT + program, host).strip()) == "True\n"
+
+
+def test_the_search_for_a_marker_passes_over_a_scripts_data(monkeypatch):
+    script, marker, members, entered = types.ModuleType("script"), object(), routes._members, []
+    script.texts = [[[0] * 10 for _ in range(100)] for _ in range(100)]
+    script.settings = {"tokens": [[{"pad": marker}]]}
+    monkeypatch.setattr(routes, "_members", lambda owner: entered.append(owner) or members(owner))
+    found = routes.routes_to({id(marker): (uid := os.urandom(12))}, {"script": script})
+    assert found == [(uid, ("script", "settings", "tokens", 0, 0, "pad"))]
+    assert len(entered) < 100

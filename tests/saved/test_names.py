@@ -1,8 +1,12 @@
 """Saves on hosts that are listed by name, while DNS is wrong or slow."""
 
+import dataclasses
 import queue
 import socket
+import threading
 import time
+
+import pytest
 
 import oarlock
 from oarlock._controller.saved.client import holds_client
@@ -38,3 +42,20 @@ def test_a_slow_lookup_does_not_count_as_a_holders_silence(agents, monkeypatch):
     request = "sluggish:1", load_secret(), Renew(saved._terms.id), answers.put
     holds_client().soon(lambda: holds_client().hosts.ask(*request))
     assert answers.get(timeout=PATIENCE_S).names == [*saved._places]
+
+
+def test_a_restore_does_not_wait_as_long_as_a_lookup_may_take(local, monkeypatch):
+    def never(host, *arguments, **options):
+        is_over.wait(PATIENCE_S * (host == b"unanswered"))
+        return look_up(host, *arguments, **options)
+
+    (saved := local.save(local.put(1)).result(PATIENCE_S)).release().result(PATIENCE_S)
+    resolve_names(monkeypatch, unanswered=saved.hosts)
+    look_up, is_over = socket.getaddrinfo, threading.Event()
+    monkeypatch.setattr(socket, "getaddrinfo", never)
+    saved = dataclasses.replace(saved, _places={name: ["unanswered:1"] for name in saved._places})
+    try:
+        with pytest.raises(oarlock.Unavailable, match="not be looked up and reached within 7 s"):
+            local.restore(saved)
+    finally:
+        is_over.set()

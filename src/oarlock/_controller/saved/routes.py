@@ -8,8 +8,9 @@ import enum
 import functools
 import gc
 import inspect
+import time
 from collections import Counter, deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, MappingProxyType, ModuleType, NoneType
 from typing import Any, TypeAlias
 
@@ -23,24 +24,44 @@ _MOST_ITEMS = 1000
 """A longer container holds data, and not a program's constants."""
 _MOST_STEPS, _MOST_PLACES = 16, 8
 """So does a deeper structure, or one that has the same object in more places."""
+_MOST_MEMBERS = 2000
+"""No more are looked at behind one variable, the nearest first."""
+_LEAVES = frozenset(map(id, (str, bytes, int, float, bool, NoneType, object)))
+_REUSE = 10
+"""A search's result serves for this many times as long as it took, so a burst of saves needs few."""
+_recent: dict[object, tuple[float, list[tuple[bytes, Route]]]] = {}
 
 
 def routes_to(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> list[tuple[bytes, Route]]:
     """The shortest few through each global or class attribute. `wanted` has each object's uid by its id."""
+    if not wanted:
+        return []
+    began_s = time.monotonic()
+    for old in [key for key, (until_s, _) in _recent.items() if until_s < began_s]:
+        del _recent[old]
+    if (key := frozenset([*wanted.values(), *roots])) not in _recent:
+        found = list(_search(wanted, roots))
+        _recent[key] = began_s + _REUSE * (time.monotonic() - began_s), found
+    return _recent[key][1].copy()
+
+
+def _search(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Iterator[tuple[bytes, Route]]:
     queue: list[tuple[Route, Route, object]] = [((name,), (), root) for name, root in roots.items()]
-    found, seen = list[tuple[bytes, Route]](), set(map(id, roots.values()))
-    counts = Counter[tuple[int, Route]]()
-    for route, outer, owner in queue if wanted else ():
+    seen, places, looked_at = set[int](), Counter[tuple[int, Route]](), Counter[Route]()
+    for route, outer, owner in queue:
         is_namespace = issubclass(type(owner), ModuleType | type)
-        for key, each in _members(owner).items():
+        if id(owner) in seen or (looked_at[outer] > _MOST_MEMBERS and not is_namespace):
+            continue
+        seen.add(id(owner))
+        looked_at[outer] += len(members := _members(owner))
+        for key, each in members.items():
             variable = (*route, key) if is_namespace else outer
-            if id(each) in wanted and counts[id(each), variable] < _MOST_PLACES:
-                counts[id(each), variable] += 1
-                found.append((wanted[id(each)], (*route, key)))
-            if id(each) not in seen and len(route) < _MOST_STEPS and not issubclass(type(each), ModuleType):
-                seen.add(id(each))
+            if id(each) in wanted and places[id(each), variable] < _MOST_PLACES:
+                places[id(each), variable] += 1
+                yield wanted[id(each)], (*route, key)
+            is_leaf = id(type(each)) in _LEAVES or issubclass(type(each), ModuleType)
+            if not is_leaf and len(route) < _MOST_STEPS:
                 queue.append(((*route, key), variable, each))
-    return found
 
 
 def names_of_new_markers(modules: Iterable[Any]) -> set[str]:

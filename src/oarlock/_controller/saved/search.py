@@ -22,6 +22,8 @@ from oarlock.errors import ChannelTimeout, OarlockError, PeerClosed
 _WIDEN_AFTER_S, _SWEEP_AFTER_S = 0.25, 1.0
 _SECOND_WAIT_S = 2.0
 """After one whole wait for a silent host, a second would take a restore past 10 s."""
+_DIAL_S = 7.0
+"""A lookup may take longer than a restore has. This allows for one silent nameserver."""
 _FLEET = ""
 """Is pending during a sweep."""
 
@@ -38,7 +40,7 @@ class Search:
         on_change: Callable[[Search], object],
         since_s: float = math.inf,
     ) -> None:
-        """Hosts that have been found silent after `since_s` are not waited for again."""
+        """A restore gives `since_s`. Hosts that have been found silent since then are not waited for."""
         self._request, self._places, self._guesses, self._secret = request, places, guesses, secret
         self._on_change, self._since_s, self._client = on_change, since_s, holds_client()
         self._asked: set[str] = set()
@@ -68,6 +70,14 @@ class Search:
                 else:
                     hear = partial(self._hear, host)
                     self.callers[host] = self._client.hosts.ask(host, self._secret, self._request, hear)
+                    if self._since_s < math.inf and not self.callers[host].is_open:
+                        Watchdog(
+                            self._client.loop, partial(self._give_up_dial, host, self.callers[host]), _DIAL_S
+                        )
+
+    def _give_up_dial(self, host: str, caller: Caller, _: ChannelTimeout) -> None:
+        if caller is self.callers[host] and not caller.identity:
+            self._hear(host, ChannelTimeout(f"it could not be looked up and reached within {_DIAL_S:g} s"))
 
     def _hear(self, host: str, answer: Held | OarlockError) -> None:
         if host not in self.pending:
