@@ -11,7 +11,8 @@
 Waiting from the moment that the Python object went would have been simpler, and wrong the other way: a waiting command holds its arguments, so the free would have come behind commands that were issued after the drop.
 Entries therefore hold a twin of the `Ref`. Making everything wait would have kept thousands of answered requests' arrays on the workers, so those are told at once that they may free plain data.
 
-The first version let go of a result only at the waiting stream's next command, so `sync` could return before the free. Its test failed in 2 of 9 repeats.
+The first version let go of a result only at the waiting stream's next command, so `sync` could return before the free. Its test failed in 4 of 25 repeats.
+An independent check of the fix, run by a model, found that refs were finalized in reverse order, which lost what writers still held for their files. Python frees a list from its end. All drops now pass through one queue.
 
 **Cost.** A `FREE` has a new kind of item. In a session with a depth, each `Ref` that a command or fetch uses costs the controller [a few microseconds](what-the-fixes-of-0.8-cost.md).
 

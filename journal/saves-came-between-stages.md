@@ -8,6 +8,7 @@
 
 **Fix.** A blocking save takes a turn among that stream's steps, as `recover` does, and waits up to 2 s for it.
 An independent check of this fix, run by a model, found that the turn also told `recover()` that the saver's plain stages were whole, so another thread could discard their value, and a request got the next one's. It no longer does.
+A save inside a step also stalled both streams for 2 s beside a client that nested the two steps the other way. It now gives up its wait at once there.
 
 **Still open.** An `aio` save cannot wait, since later `aio` calls would then overtake it, and change what it saves.
 

@@ -82,3 +82,26 @@ def test_dropped_arrays_do_not_wait_for_a_line(session, gate, is_shared):
         until(lambda: session.call(count_arrays).gather() == [0, 0])
     finally:
         gate.open()
+
+
+class Noted:
+    def __init__(self, log, number):
+        self.log, self.number = log, number
+
+    def __del__(self):
+        self.log.append(self.number)
+
+
+@pytest.mark.parametrize("waiting", [0, 4, 8])
+def test_refs_are_finalized_in_the_order_in_which_they_were_dropped(session, gate, waiting):
+    stream, log, refs = session.stream(depth=10), session.call(list), []
+    for number in range(8):
+        for _ in range(10 * (number == 8 - waiting)):
+            stream.send(gate.wait)
+        refs.append(stream.call(Noted, log, number))
+        if number % 3 == 0:
+            stream.send(id, refs[-1])
+    for number in (order := [7, 0, 1, 6, 2, 3, 5, 4]):
+        refs[number] = None
+    gate.open()
+    assert stream.call(list, log).gather() == [order] * 2

@@ -57,3 +57,18 @@ def test_a_save_between_plain_stages_lets_no_other_thread_discard_their_value():
         session.on(0).call(oarlock.send, "first", 1).get()
         bulk.save(value).result()
         assert isinstance(other.submit(session.recover).exception(), oarlock.Refused)
+
+
+def test_a_save_does_not_wait_for_a_step_that_waits_for_the_savers(monkeypatch):
+    def request():
+        with session.step(), bulk.step():
+            pass
+
+    monkeypatch.setattr(two_streams, "STEP_PATIENCE_S", 3600)
+    with oarlock.Session(1) as session, ThreadPoolExecutor(1) as pool:
+        bulk, value = session.stream(), session.put(1)
+        with (step := bulk.step()):
+            pool.submit(request)
+            until(lambda: step.steps.last is not step)
+            saved = bulk.save(value)
+        assert session.restore(saved.result()).get() == 1

@@ -13,7 +13,7 @@ import contextlib
 import heapq
 import weakref
 from collections import deque
-from itertools import repeat, starmap
+from itertools import count, repeat, starmap
 from typing import Any
 
 from oarlock._controller.commands.lines import Lines
@@ -25,7 +25,7 @@ from oarlock._native import call_when_freed
 class _Result:
     """Keeps one on the workers. Tokens hide it from the collector, so it must not lead to the session."""
 
-    __slots__ = ("key", "streams", "tokens")
+    __slots__ = ("__weakref__", "key", "streams", "tokens")
 
     def __init__(self, key: int, tokens: list[object]) -> None:
         self.key, self.tokens = key, tokens
@@ -38,24 +38,25 @@ class Frees:
 
     def __init__(self, sequencer: Sequencer, lines: Lines) -> None:
         self._sequencer, self._lines = sequencer, lines
-        self._dropped: deque[tuple[_Result, object]] = deque()
-        """Those whose refs have gone, each with its twin's token."""
-        self._unused: deque[_Result] = deque()
+        self._taken: deque[Any] = deque()
+        """From `Sequencer.freed`. A ref that had a twin has left its result there, with the twin's token."""
+        self._unused: deque[weakref.ref[_Result]] = deque()
         """Those whose twins have gone too."""
+        self._drops = count()
         self._placed: set[int] = set()
         """The keys in `Sequencer.freed` that have had their wait."""
 
     def are_pending(self) -> bool:
-        return bool(self._dropped or self._unused or self._placed or self._sequencer.due)
+        return bool(self._taken or self._unused or self._placed or self._sequencer.due)
 
     def twin_of(self, ref: Ref, user: int | None) -> Ref:
         """For an entry of the stream `user`, or with None, for the one that makes the result."""
         twin: Ref | None = ref if hasattr(ref, "kept_by") else getattr(ref, "twin", None)
         if not twin:
             twin, result = ref.make_twin(), _Result(ref.key, [])
-            twin.kept_by, twin._release = result, call_when_freed(self._unused.append, result)
+            twin.kept_by, twin._release = result, call_when_freed(self._unused.append, weakref.ref(result))
             twin.original, tokens = weakref.ref(ref), self._tokens_of(ref)
-            release = call_when_freed(self._dropped.append, (result, twin._release))
+            release = call_when_freed(self._sequencer.freed.append, (result, twin._release))
             # With no call among them, Ctrl-C cannot part these.
             result.tokens, ref.twin, ref._release = tokens, twin, release
         if user is not None:
@@ -66,29 +67,39 @@ class Frees:
     def adopt(self, twin: Ref, numbered: Ref) -> None:
         """The command of an alias has been numbered."""
         twin.kept_by.tokens += self._tokens_of(numbered)
-        twin.kept_by.key = numbered.key
+        twin.kept_by.key, numbered._release = numbered.key, None
 
     def _tokens_of(self, ref: Ref) -> list[object]:
         return [ref._release, call_when_freed(self._placed.add, ref.key)]
 
     def settle(self) -> None:
         """Before an entry joins the line, and before a command is numbered. Fills `Sequencer.due`."""
-        while self._dropped:
-            self._place(self._dropped.popleft()[0])
-        while self._unused:
-            self._offer(self._unused.popleft())
-        if (freed := self._sequencer.freed) or self._placed:
-            placed, keys = self._placed.copy(), list[Any]()
-            try:
-                with contextlib.suppress(IndexError):  # A call that needs no line took the last.
-                    keys += starmap(freed.popleft, repeat((), len(freed)))
-            finally:
-                tokens = [*map(call_when_freed, repeat(self._sequencer.due.append), keys)]
+        for _ in range(2):  # A key that need not wait is back at once.
+            placed, freed, taken = self._placed.copy(), self._sequencer.freed, self._taken
+            with contextlib.suppress(IndexError):  # A call that needs no line took the last.
+                taken += starmap(freed.popleft, repeat((), len(freed)))
+            while taken:
+                self._take_first()
             self._placed -= placed
-            for key, token in zip(keys, tokens, strict=True):
-                if type(key) is int and key not in placed:
-                    self._place(result := _Result(key, [token]))
-                    self._offer(result)
+        while self._unused:
+            if result := self._unused.popleft()():
+                self._offer(result)
+
+    def _take_first(self) -> None:
+        taken, sequencer = self._taken, self._sequencer
+        if type(key := taken[0]) is tuple and type(key[0]) is _Result:
+            self._place(taken.popleft()[0])
+        elif type(key) is int and key not in self._placed:
+            result = _Result(
+                key, [*map(call_when_freed, [sequencer.freed.append], map(deque.popleft, [taken]))]
+            )
+            result.tokens.append(call_when_freed(self._placed.add, key))
+            self._place(result)
+            self._offer(result)
+        else:
+            # With no call between them, Ctrl-C cannot part these two.
+            sequencer.due += [key]
+            del taken[0]
 
     def _users_of(self, result: _Result) -> list[Sequencer]:
         return [self._sequencer, *self._sequencer.shared.get(result.key, ())]
@@ -97,7 +108,7 @@ class Frees:
         lines, users = self._lines.all, {each.everyone.stream for each in self._users_of(result)}
         result.streams = {each for each in result.streams | users if lines[each].entries}
         for each in result.streams:
-            heapq.heappush(lines[each].kept, (self._lines.serial, id(result), result))
+            heapq.heappush(lines[each].kept, (self._lines.serial, next(self._drops), result))
 
     def _offer(self, result: _Result) -> None:
         if result.tokens and any(self._lines.all[each].kept for each in result.streams):

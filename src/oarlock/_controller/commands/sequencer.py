@@ -94,12 +94,12 @@ class Sequencer:
         self.numbering.timeline = self.timeline = generation.results.timelines[stream]
         self.write = self._links.open_stream(stream)
         self._lock = interruptible(threading.RLock())
-        self.freed: deque[Freed] = deque()
+        self.freed: deque[Any] = deque()
         """What has gone here. Appending takes no lock, so a finalizer may do it.
 
         A result that several streams used comes with their count. Each frees it, and the last one drops it.
         """
-        self.due: deque[Freed] = deque()
+        self.due: deque[Any] = deque()
         """Once the stream has a line, `place_frees` moves those here in their turn."""
         self.place_frees: Callable[[bool], object] = bool
         self.told: set[int] = set()

@@ -100,6 +100,11 @@ class Steps(Turns):
         """While there is one, this line must move, or an `exclusive` block would wait for that in vain."""
         return [each for each in self.nested if each.is_open() and not each.number]
 
+    def other_threads(self) -> set[int]:
+        """Those that are in a block, or wait for one's turn."""
+        with self.lock:
+            return {each.thread for each in _open_from(self.last)} - {threading.get_ident()}
+
     def half_issued(self) -> list[Step]:
         return [each for each in list(self.begun) if each.is_open()]
 
@@ -126,6 +131,7 @@ class Step(Turns):
 
     ends_earlier_work = True
     """Whether it shows that the caller's commands outside blocks are whole."""
+    gives_up: Callable[[], bool] = bool
 
     def __init__(self, queue: CommandQueue, expiry_s: float = math.inf) -> None:
         super().__init__()
@@ -238,7 +244,7 @@ class Step(Turns):
         while (ahead := self._nearest_ahead(is_passing := may_pass())) or (
             time.monotonic() < streams.exclusive.wanted_until_s and not self.steps.holding_up_steps()
         ):
-            if (now_s := time.monotonic()) >= self._expiry_s:
+            if (now_s := time.monotonic()) >= self._expiry_s or self.gives_up():
                 raise TimeoutError("another thread or task was still inside `step()`")
             if (
                 is_passing

@@ -20,7 +20,7 @@ from oarlock._controller.commands.queue import CommandQueue
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, Ref
 from oarlock._controller.commands.sequencer import STEP_PATIENCE_S
-from oarlock._controller.commands.steps import Step
+from oarlock._controller.commands.steps import Step, inside
 from oarlock._controller.commands.tickets import MustJoinLine
 from oarlock._protocol.commands import AFTER, CALL, PUT, READS, identity
 
@@ -30,7 +30,8 @@ def between_steps(queue: CommandQueue, issue: Callable[[], Ref]) -> Ref:
     steps = queue.sequencer.issuers.steps
     if steps.last and not (steps.callers_step() or queue.streams.exclusive.callers_block):
         turn = Step(queue, time.monotonic() + STEP_PATIENCE_S)
-        turn.ends_earlier_work = False
+        turn.ends_earlier_work, held = False, [each.steps for each in inside.get() if each.is_open()]
+        turn.gives_up = lambda: any(each.other_threads() & steps.other_threads() for each in held)
         try:
             with turn:
                 return issue()
