@@ -10,6 +10,8 @@
 Each start then replaces the whole far side. If a host that was already blamed is on the far side again, the store's side has too little room, and is blamed more.
 That happens only once. At first it happened every time, which left a host that could reach nobody the least blamed for ever.
 
-**Cost.** None. Fresh hosts are still chosen blindly, so with two equal racks each start halves the hosts that are wrong.
+**A race.** Where the network says at once that there is no route, the start ended before a late host had tried, in 3 of 21 disturbed runs. It now waits up to 3 s for all to say.
+
+**Cost.** Those 3 s. Fresh hosts are still chosen blindly, so with two equal racks each start halves the hosts that are wrong.
 
 **Tests.** `test_a_service_finds_room_on_one_side_of_a_split` and `test_starts_change_sides_once_the_stores_side_of_a_split_has_no_more_hosts`.

@@ -29,7 +29,7 @@ from oarlock._protocol.commands import BATCH, FROM_RELAY, RECEIPT, REPLY_CHUNK_B
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S, SUSPECT_S, RunningClock, now_s
-from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded
+from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded, StoreLost
 
 _BATCH_S, _CROWDED_BATCH_S = 0.001, 0.005
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
@@ -37,6 +37,8 @@ _LONE_RECEIPT_BYTES = 16 << 20
 """A session's only stream waits for no receipt, so one just lets the relay forget what it has sent."""
 _JOIN_BYTES, _JOIN_FRAMES = 1 << 15, 200
 """A batch of more bytes in fewer frames is written from them, since copying it would cost more."""
+_JOINS_S = 3.0
+"""A start that one host has failed waits so long to learn which others can reach the store."""
 _SUSPECT_S = 2 * SUSPECT_S
 """Unlike a link to the store, one that carries values may be waiting to send a lost packet again."""
 
@@ -74,6 +76,7 @@ class _Host:
         self.open, self.is_crowded = True, False
         self.launched_at, self.has_joined = now_s(), False
         """A relay acknowledges nothing until it has reached the store."""
+        self.missed_store: Cause | None = None
         self.posted_bytes = self.acknowledged_bytes = self.receipted_bytes = 0
         self.written_bytes: int | None = None
         """Of the batches in hand, between writing what fits and queueing the rest."""
@@ -266,7 +269,7 @@ class CommandLinks:
                     host.owes_ack.renew()
                     host.owes_ack_of_written.stop()
             elif isinstance(message, Ended):
-                self._owner.hear_ending(message.cause)
+                self._hear_ending(host, message.cause)
         if count or host.channel.stream.tls:  # Part of a TLS record counts as no bytes.
             host.owes_bytes.renew()
             # Acknowledgements that queue behind replies are old, and say nothing of the way down.
@@ -275,6 +278,19 @@ class CommandLinks:
                 host.owes_ack_of_written.stop()
             elif count > sum(HEADER_BYTES + len(frame[3]) for frame in frames):
                 host.owes_ack_of_written.stop()  # A reply may have begun.
+
+    def _hear_ending(self, host: _Host, cause: Cause) -> None:
+        if host.has_joined or not host.node.first or cause.kind != StoreLost.__name__:
+            return self._owner.hear_ending(cause)
+        host.missed_store = cause
+        self._stop_reading(host)
+        self._end_once_all_have_tried(cause, now_s() + _JOINS_S)
+
+    def _end_once_all_have_tried(self, cause: Cause, overdue: float) -> None:
+        tried = sum(bool(each.has_joined or each.missed_store) for each in self._hosts)
+        if tried == len(self._owner.spec.nodes) or now_s() >= overdue:
+            return self._owner.hear_ending(cause)
+        self._owner.loop.after(PING_S / 2, lambda: self._end_once_all_have_tried(cause, overdue))
 
     def _send_receipt(self, host: _Host) -> None:
         """It is not acknowledged. If it cannot be written, reading on shows why."""
@@ -309,7 +325,7 @@ class CommandLinks:
         return {
             each.node.host: each.has_joined
             for each in self._hosts
-            if each.has_joined or each.launched_at < due
+            if each.has_joined or each.missed_store or each.launched_at < due
         }
 
     def _blame(self, host: _Host, problem: str) -> None:
