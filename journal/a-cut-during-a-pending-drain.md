@@ -9,6 +9,7 @@
 **Fix.** While nothing serves, such slots belong to the supervisor, and its scheduler renews them. A search only borrows them, and a start that fails hands them back. Holding them cannot deadlock, since nobody else could have them.
 
 **A wrong turn.** At first they were kept after the drain had been undone. A search changes nothing that it borrows, so one more search failed although that host had room.
+An independent check, run by a model, then found that one error of `set_up` still freed them. They now outlast that too, if the drain began while the service served.
 
 **Cost.** `drain --wait` also waits while the service is down, or is being set up elsewhere. If the draining host itself is cut off, its reservation still lapses.
 

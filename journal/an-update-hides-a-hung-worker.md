@@ -9,6 +9,8 @@
 **Fix.** After 2 s of that wait, the requests that are waiting go first, as if no update had come. That happens once for each session, or requests that leave long commands behind would starve the update.
 Timing the update's wait as a collective's was not chosen: it would end sessions whose commands are only long.
 
-**Cost.** The update also waits for those requests, within the same `patience_s`. If none of them needs the hung rank, later ones still wait for that long.
+**A wrong turn.** Those requests first had all of `patience_s`, so a long one kept all others out, as another check found. They have `retire_timeout_s` from the end of the earlier commands.
+
+**Cost.** The update, and later requests, also wait for those. If none of them needs the hung rank, later ones still wait for that long.
 
 **Tests.** `test_a_waiting_update_hides_no_hung_worker` and `test_an_update_that_gives_way_behind_a_long_command_still_succeeds`.

@@ -8,6 +8,8 @@
 
 **Fix.** The update keeps the exceptions that callers get, and reads their tracebacks afterwards. One is caught if it reached a function of `fn`'s that then returned. The standard library's pools and loops do not count. A command between a block's barriers is never forgiven. Nor is a block that an exception broke off, after which `update` used to return just before the generation ended.
 
+**Too strict at first.** A further check found three ordinary forms refused: a helper that raises its own error instead, `except*` round a task group, and a generator that is not exhausted. So the proof also follows a function's callers, and on the update's own loop an error is caught if it has ended no task outside a group.
+
 **Not chosen.** Failing for every error is simpler, but a program that tries a cache and falls back then cannot restart.
 
 **Cost.** An error that is only read, as from `gather(return_exceptions=True)`, fails the update, since nothing shows that anybody looked. With a depth, so does a caught one after a block. A pool of another library counts as catching what its job raises in `fn`'s context.

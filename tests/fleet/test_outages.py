@@ -169,3 +169,20 @@ def test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone(tm
         until(lambda: any(isinstance(each, oarlock.SessionEnded) for each in failures[:-1]), 60)
         cli("drain", hosts[0], "--undo")
         until(lambda: supervisor.serving, 30)
+
+
+def test_an_error_of_set_up_costs_a_service_no_slots_of_a_pending_drain():
+    def set_up(session):
+        if errors:
+            raise errors.pop()
+        return session
+
+    errors, failures = [], []
+    with rig.fleet_of(1) as hosts, supervise(1, hosts, set_up, on_failure=failures.append) as supervisor:
+        first = supervisor.current()
+        cli("drain", hosts[0])
+        until(lambda: failures, 60)
+        errors.append(OSError())
+        first.send(os._exit, 1)
+        until(lambda: supervisor._scheduler.is_suspended and not supervisor._roster.spent, 60)
+        until(lambda: supervisor.serving, 30)

@@ -83,6 +83,60 @@ def catch_around_a_block(model):
     fail_and_catch(model)
 
 
+def translate(model):
+    try:
+        model.session.call(divmod, 1, 0).get()
+    except oarlock.CommandError as error:
+        raise KeyError from error
+
+
+async def translate_async(model):
+    translate(model)
+
+
+async def fail_in_a_group(model):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(model.session.call(divmod, 1, 0).aio.get())
+
+
+def catch_a_translation(model):
+    with contextlib.suppress(KeyError):
+        translate(model)
+
+
+def catch_in_a_generator(model):
+    def candidates():
+        for divisor in range(3):
+            with contextlib.suppress(oarlock.CommandError):
+                yield model.session.call(divmod, 1, divisor).get()
+
+    next(candidates())
+
+
+async def catch_a_group(model):
+    with pytest.raises(ExceptionGroup):
+        await fail_in_a_group(model)
+
+
+async def catch_awaited_translations(model):
+    for each in (translate_async(model), asyncio.create_task(translate_async(model))):
+        with contextlib.suppress(KeyError):
+            await each
+
+
+def translate_in_a_job(model):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(contextvars.copy_context().run, translate, model)
+
+
+async def translate_in_a_task(model):
+    await asyncio.gather(translate_async(model), return_exceptions=True)
+
+
+async def drop_a_group(model):
+    await asyncio.wait([asyncio.create_task(fail_in_a_group(model))])
+
+
 def fail_in_a_job(model):
     with ThreadPoolExecutor(1) as pool:
         pool.submit(contextvars.copy_context().run, model.session.call(divmod, 1, 0).get)
@@ -110,6 +164,10 @@ def catch_after_a_block_with_a_depth(model):
         catch_from_an_executor,
         catch_in_a_task,
         catch_around_a_block,
+        catch_a_translation,
+        catch_in_a_generator,
+        catch_a_group,
+        catch_awaited_translations,
     ],
 )
 def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(fail):
@@ -127,6 +185,9 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         fail_until_forgotten,
         fail_in_a_task,
         fail_in_a_job,
+        translate_in_a_job,
+        translate_in_a_task,
+        drop_a_group,
         catch_after_a_block,
         catch_after_a_block_with_a_depth,
     ],
@@ -337,10 +398,20 @@ def test_an_update_that_gives_way_behind_a_long_command_still_succeeds(take, tmp
         with supervisor.use(timeout_s=20) as model:
             until(lambda: roster.paused, 60)
             assert model.answer() == 0
-            (tmp_path / "go").touch()
-            assert long.get() == "finished"
+        (tmp_path / "go").touch()
         updating.result()
+        assert long.get() == "finished"
         assert serving(supervisor) is model and ask(supervisor) == 1
+
+
+def test_a_block_to_which_an_update_gave_way_has_only_the_usual_time(tmp_path):
+    with ThreadPoolExecutor(1) as other, oarlock.Supervisor(Model, 1, retire_timeout_s=0.1) as supervisor:
+        serving(supervisor).session.send(wait_for, tmp_path / "go")
+        updating = other.submit(supervisor.update, load(1))
+        until(lambda: supervisor._roster.serving[0].is_updating, 60)
+        with supervisor.use(), pytest.raises(TimeoutError, match="retire_timeout_s"):
+            (tmp_path / "go").touch()
+            updating.result(20)
 
 
 def test_an_update_is_shown_before_a_request_that_holds_its_session_goes_on():

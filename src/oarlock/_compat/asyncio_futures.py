@@ -68,6 +68,12 @@ def has_unread_error(future: Any) -> bool:
     return bool(future._log_traceback)
 
 
+def peek_at_error(future: Any) -> BaseException | None:
+    """It does not count as read."""
+    error: BaseException | None = future._exception
+    return error
+
+
 def waiting_frames(task: Any) -> list[types.FrameType]:
     """Those of the coroutines in which a task waits, the outermost first."""
     frames, awaited = [], task.get_coro()

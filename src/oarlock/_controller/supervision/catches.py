@@ -1,14 +1,16 @@
 """Finds the errors that an update's function has provably caught. Any other fails the update.
 
 To be raised is not to be caught: a task or a pool's job may die of an error that nobody reads. The proof is a
-function of the program that the error has reached, and that has then returned.
+function of the program that the error has reached, and that has then returned, or whose caller has.
 """
 
 from __future__ import annotations
 
 import dis
+import inspect
+import threading
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from types import FrameType
 
 from oarlock._controller.commands.exclusive_and_busy import Block
@@ -19,9 +21,33 @@ _CARRIERS = "asyncio", "concurrent", "multiprocessing", "oarlock", "threading"
 """These packages stop an error only to keep it for somebody else."""
 
 
-def _is_catcher(frame: FrameType) -> bool:
-    has_returned = dis.opname[frame.f_code.co_code[frame.f_lasti]].endswith(("RETURN_VALUE", "RETURN_CONST"))
-    return has_returned and str(frame.f_globals.get("__name__")).partition(".")[0] not in _CARRIERS
+def _has_returned(frame: FrameType) -> bool:
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]].endswith(("RETURN_VALUE", "RETURN_CONST"))
+
+
+def _last_stack(error: BaseException) -> list[FrameType]:
+    """The last frame that it reached, and that one's callers."""
+    last = error.__traceback__
+    return [frame for frame, _ in traceback.walk_stack(last.tb_frame)] if last else []
+
+
+def _catchers_stack(error: BaseException) -> list[FrameType]:
+    """Empty unless the program stopped the error, and any that it raised in that one's place."""
+    for frame in (stack := _last_stack(error)):
+        if _has_returned(frame) or frame.f_code.co_flags & inspect.CO_GENERATOR:
+            return [] if str(frame.f_globals.get("__name__")).partition(".")[0] in _CARRIERS else stack
+    return []
+
+
+def _with_causes(error: BaseException) -> list[BaseException]:
+    """It, and all that it groups or was raised for."""
+    found = [error]
+    for each in found:
+        inner = each.exceptions if isinstance(each, BaseExceptionGroup) else ()
+        found += [
+            other for other in (*inner, each.__cause__, each.__context__) if other and other not in found
+        ]
+    return found
 
 
 class Catches:
@@ -30,12 +56,14 @@ class Catches:
         self.own_frames: list[FrameType | None] = []
         """Whatever these call is the update's, and no request's."""
         self.blocks: list[Block] = []
-        self._got: set[Failure] = set()
+        self.loops_thread: threading.Thread | None = None
+        self.task_errors: list[BaseException] = []
+        self._got: dict[Failure, set[threading.Thread]] = {}
         self._errors: dict[Failure, list[BaseException]] = {}
 
     def note_seen(self, failure: Failure) -> None:
         if self._is_in_fn():
-            self._got.add(failure)
+            self._got.setdefault(failure, set()).add(threading.current_thread())
 
     def note_made(self, failure: Failure, error: BaseException) -> None:
         self._errors.setdefault(failure, []).append(error)
@@ -43,6 +71,7 @@ class Catches:
     def forget(self) -> None:
         """Tracebacks may keep the weights."""
         self._errors.clear()
+        self.task_errors.clear()
         self.own_frames.clear()
 
     def is_in_a_block(self, key: int, *, has_depth: bool) -> bool:
@@ -52,7 +81,18 @@ class Catches:
         return any(start < command and (has_depth or not end or command <= end[0]) for start, *end in spans)
 
     def is_caught(self, failure: Failure) -> bool:
-        reached = (traceback.walk_tb(each.__traceback__) for each in self._errors.get(failure, ()))
-        catchers = [frame for frames in reached for frame, _ in frames if _is_catcher(frame)]
-        callers = (frame for each in catchers for frame, _ in traceback.walk_stack(each))
-        return any(failure in self._got or frame in self.own_frames for frame in callers)
+        return any(
+            self._is_caught(each, self._got.get(failure, ())) for each in self._errors.get(failure, ())
+        )
+
+    def _is_caught(self, error: BaseException, got_in: Collection[threading.Thread]) -> bool:
+        of_tasks = [each for each in self.task_errors if error in _with_causes(each)]
+        if any(
+            got_in or frame in self.own_frames
+            for each in (error, *of_tasks)
+            for frame in _catchers_stack(each)
+        ):
+            return True
+        # A coroutine forgets its caller, but an error that none of those caught has ended a task.
+        is_in_a_task = any(each.f_code.co_flags & inspect.CO_COROUTINE for each in _last_stack(error))
+        return is_in_a_task and self.loops_thread in got_in and not of_tasks

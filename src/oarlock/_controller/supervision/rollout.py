@@ -29,6 +29,8 @@ class Run:
         self.news: queue.SimpleQueue[None] = queue.SimpleQueue()
         """Wakes its thread."""
         self.is_closed = False
+        self.awaits_commands = False
+        """Whether those that came before it are unfinished, even after it has been called off."""
 
     @property
     def has_begun(self) -> bool:
@@ -67,6 +69,7 @@ class Rollout(Generic[_T]):
         """When the paused session was paused, then when its blocks ended, and then when `fn` began."""
         self.run, self._is_timing_fn = Run(), False
         self._gave_way_on: Replica[_T] | None = None
+        self._behind_until = 0.0
         roster.newest = update
         self.error: BaseException | None = None
 
@@ -90,18 +93,20 @@ class Rollout(Generic[_T]):
         if is_half_way or (self.update in fit and paused and paused.is_lent):
             roster.shown = self.update
         roster.publish()  # Before the count, which then has every block that can still begin.
+        is_behind = paused is self._gave_way_on and self.run.awaits_commands
         if not paused:
             if updated and may_finish:
                 roster.latest = self.update
         elif paused.is_updating:
             self._time_run(now)
         elif not paused.blocks.count():
-            paused.is_updating, self._since = True, self._since if paused is self._gave_way_on else now
+            paused.is_updating, self._since = True, self._since if is_behind else now
             self.run, self._is_timing_fn = Run(), False
             return paused
-        elif paused is self._gave_way_on:  # Those blocks may be waiting for the earlier command.
+        elif is_behind:  # Those blocks may be waiting for the earlier command.
+            self._behind_until = now
             self._time_run(now)
-        elif now - self._since > self._block_limit_s:
+        elif now - max(self._since, self._behind_until) > self._block_limit_s:
             remedy = "end such blocks sooner, give the supervisor more retire_timeout_s, or call replace()"
             self.fail(Overdue(f"a use() block held the update up for {self._block_limit_s:g} s: {remedy}"))
         return None

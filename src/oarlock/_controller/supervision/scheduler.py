@@ -62,7 +62,7 @@ class Scheduler(Generic[_T]):
         """It has room to leave a draining host, and retires as soon as no update needs it."""
         self._moving: Retiree | None = None
         """It has done so, and the next attempt is its restart."""
-        self._most_serving = 0
+        self._most_serving, self._served_in_a_drain = 0, False
         self.thread: threading.Thread | None = None
         self.pid, self.has_stopped = 0, False
         self.waiters: list[Waiter[_T]] = []
@@ -192,7 +192,7 @@ class Scheduler(Generic[_T]):
             self._builder.blame.ended(ending, hosts_of(replica.session))
             self._note_failure(ending)
         self._attend_all()
-        self._builder.drained.review(are_needed=not (roster.serving or self.is_suspended))
+        self._mind_drained_slots()
         with contextlib.suppress(ResourceExhausted):  # The next turn tries again.
             self._end_sessions()
         if not (roster.serving or roster.standbys):
@@ -202,6 +202,13 @@ class Scheduler(Generic[_T]):
             attempt.import_limit_s = self._import_limit_s(attempt)
         if self._is_free():
             self._start_job()
+
+    def _mind_drained_slots(self) -> None:
+        """A service that has given up for now holds up only a drain that it was holding up as it served."""
+        if serving := self._roster.serving:
+            self._served_in_a_drain = bool(self._roster.draining)
+        may_return = self._served_in_a_drain or not self.is_suspended
+        self._builder.drained.review(are_needed=may_return and not serving)
 
     def _mind_the_line(self) -> None:
         """Between attempts, only a missing replica or a successor keeps its place in line for slots."""

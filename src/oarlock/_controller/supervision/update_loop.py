@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import sys
 import traceback
 import weakref
-from collections.abc import Coroutine, Iterable
+from collections.abc import Callable, Coroutine, Iterable
 from types import FrameType
 from typing import Any
 
-from oarlock._compat.asyncio_futures import has_unread_error, waiting_frames
+from oarlock._compat.asyncio_futures import has_unread_error, peek_at_error, waiting_frames
 from oarlock._controller.commands.aio import AsyncWorkers
 from oarlock.errors import OarlockError
 
@@ -21,7 +22,8 @@ def _is_issuing(frames: Iterable[FrameType]) -> bool:
 class _Loop(asyncio.SelectorEventLoop):
     """It keeps no future alive, since a result may be a whole shard."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_task_error: Callable[[BaseException], object]) -> None:
+        self._on_task_error = on_task_error
         self._futures = weakref.WeakSet[asyncio.Future[Any]]()
         self._dropped_errors: list[BaseException] = []
         super().__init__()
@@ -32,7 +34,13 @@ class _Loop(asyncio.SelectorEventLoop):
 
     def create_task(self, *arguments: Any, **options: Any) -> asyncio.Task[Any]:
         self._futures.add(task := super().create_task(*arguments, **options))
+        if sys._getframe(1).f_globals is not vars(asyncio.taskgroups):  # A group raises its tasks' errors.
+            task.add_done_callback(self._note_outcome)
         return task
+
+    def _note_outcome(self, task: asyncio.Task[Any]) -> None:
+        if error := peek_at_error(task):
+            self._on_task_error(error)
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
         if "future" in context and "exception" in context:
@@ -44,9 +52,11 @@ class _Loop(asyncio.SelectorEventLoop):
         return [*self._dropped_errors, *filter(None, kept)]
 
 
-def run_coroutine(coroutine: Coroutine[Any, Any, object]) -> None:
+def run_coroutine(
+    coroutine: Coroutine[Any, Any, object], on_task_error: Callable[[BaseException], object]
+) -> None:
     """As `asyncio.run`, which cancels the tasks that are left, and only logs errors that nobody has read."""
-    loop = _Loop()
+    loop = _Loop(on_task_error)
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
         runner.run(coroutine)
         if any(

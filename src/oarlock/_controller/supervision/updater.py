@@ -58,7 +58,8 @@ def apply(update: Update, session: Session, value: object) -> None:
         catches.own_frames.append(inspect.currentframe())
         if inspect.iscoroutine(returned := update.fn(value)):
             catches.own_frames.append(returned.cr_frame)
-            run_coroutine(returned)
+            catches.loops_thread = threading.current_thread()
+            run_coroutine(returned, catches.task_errors.append)
 
     # These stay if this raises, since the session is then ended.
     catches, failures.is_anothers = Catches(is_in_fn), is_anothers
@@ -105,9 +106,11 @@ def _await_earlier_commands(run: Run, session: Session) -> bool:
             session._streams.fetches.drain(session._streams.sequencers())
         except BaseException as error:
             errors.append(error)
+        run.awaits_commands = False
         run.news.put(None)
 
     errors: list[BaseException] = []
+    run.awaits_commands = True
     start_thread("oarlock-update", drain)
     if not run.is_closed:
         run.news.get()
