@@ -9,8 +9,9 @@ import numpy as np
 import pytest
 
 import oarlock
-from oarlock._controller.commands import steps
+from oarlock._controller.commands import failures, steps
 from oarlock._controller.transfer.push import Pusher
+from tests.collectives.test_unseen_errors import refused
 from tests.support.processes import until
 from tests.support.work import Gate, block_forever, fail_on
 
@@ -102,7 +103,9 @@ def test_a_late_call_of_an_admitted_step_is_still_pushed():
 
 def test_of_a_crowd_of_tasks_that_wait_for_a_step_only_the_next_keeps_the_loop_busy(monkeypatch):
     looks, nearest_ahead = [], steps.Step._nearest_ahead
-    monkeypatch.setattr(steps.Step, "_nearest_ahead", lambda step: looks.append(step) or nearest_ahead(step))
+    monkeypatch.setattr(
+        steps.Step, "_nearest_ahead", lambda step, *more: looks.append(step) or nearest_ahead(step, *more)
+    )
     monkeypatch.setattr(steps, "_RARE_LOOK_S", None, raising=False)
 
     async def request():
@@ -359,7 +362,10 @@ def test_polls_that_a_line_keeps_late_are_reported(gate):
                 ahead.cancel()
 
 
-def test_half_a_step_whose_error_nobody_can_get_ends_the_generation_at_the_next_sum(gate):
+def test_half_a_step_whose_error_nobody_can_get_refuses_every_sum_and_then_ends_the_generation(
+    gate, monkeypatch
+):
+    monkeypatch.setattr(failures, "UNSEEN_S", 0.2)
     with oarlock.Session(2, on_error=id) as session:
         (stream := session.stream(depth=1)).send(gate.wait)
         withdrawn = stream.call(int)
@@ -369,6 +375,6 @@ def test_half_a_step_whose_error_nobody_can_get_ends_the_generation_at_the_next_
             session.on(1).send(int)
             session.on(0).send(id, withdrawn)
         with pytest.raises(oarlock.CollectiveMismatch, match="was withdrawn"):
-            session.call(add_up).get()
+            until(lambda: not refused(session.call(add_up)))
         with contextlib.suppress(oarlock.CommandError):
             session.close()
