@@ -1,12 +1,9 @@
 """A saved object has the restoring program's class."""
 
-import functools
 import gc
 import os
 import pickle
 import shutil
-import subprocess
-import sys
 import types
 
 import numpy as np
@@ -49,6 +46,17 @@ def save(session, *call):
 def host():
     with oarlock.local_fleet(1, 1) as fleet:
         yield fleet.hosts[0]
+
+
+@pytest.fixture
+def run_file(tmp_path):
+    """As `run`, for a script whose source can be read."""
+
+    def run_file(program, *arguments):
+        (script := tmp_path / "script.py").write_text(program)
+        return run(f"import runpy; runpy.run_path({str(script)!r}, run_name='__main__')", *arguments)
+
+    return run_file
 
 
 def test_a_script_that_runs_again_restores_objects_of_its_own_classes(host, monkeypatch):
@@ -100,7 +108,9 @@ with oarlock.Session(1) as session:
 
 
 @pytest.mark.parametrize("number", ["1", "2"])
-def test_the_next_run_finds_its_markers_and_takes_no_namesake_or_other_fields(host, monkeypatch, number):
+def test_the_next_run_finds_its_markers_and_takes_no_namesake_or_other_fields(
+    host, monkeypatch, number, run_file
+):
     program = """
 from oarlock._codec.values import Serialized
 from tests.saved.stored import save_bytes
@@ -133,9 +143,9 @@ with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
         sys.exit(print(session.call(look, session.restore(pickle.loads(bytes.fromhex(sys.argv[2])))).get()))
     print(pickle.dumps(saved).hex())
 """
-    handle = run(SCRIPT + program, host, number).strip()
+    handle = run_file(SCRIPT + program, host, number).strip()
     monkeypatch.setenv("FIELDS", "stop start" if number == "1" else "start stop")
-    assert run(SCRIPT + program, host, handle) == "(1, True, False, 1, True)\n"
+    assert run_file(SCRIPT + program, host, handle) == "(1, True, False, 1, True)\n"
 
 
 def test_a_class_that_its_module_keeps_under_another_name_is_saved(local):
@@ -266,22 +276,22 @@ def test_a_handle_stays_small_beside_a_table_of_its_marker():
     assert int(run(program)) < 2000
 
 
-def test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold(host, tmp_path):
-    (script := tmp_path / "jobs.py").write_text("""
+def test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold(host, run_file):
+    program = """
 import pickle, sys, oarlock
 CURRENT = table = None
 class Job: pending, done = object(), object()
 sizes = {name: object() for name in ("pending", "done")}
+kinds = {name: {"end": object()} for name in sizes}
+kind = kinds[sys.argv[2]]
 CURRENT, table = getattr(Job, sys.argv[2]), [sizes[sys.argv[2]]] * 100
 with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
-    value = [Job.done, sizes["done"]]
+    value = [Job.done, sizes["done"], kinds["done"]["end"]]
     if not sys.argv[3:]:
         sys.exit(print(pickle.dumps(session.save(session.put(value)).result(60)).hex()))
     print(session.restore(pickle.loads(bytes.fromhex(sys.argv[3]))).get() == value)
-""")
-    output_of = functools.partial(subprocess.check_output, text=True, timeout=120)
-    handle = output_of([sys.executable, script, host, "done"]).strip()
-    assert output_of([sys.executable, script, host, "pending", handle]) == "True\n"
+"""
+    assert run_file(program, host, "pending", run_file(program, host, "done").strip()) == "True\n"
 
 
 def test_a_variable_that_now_holds_another_class_does_not_supply_it(host):
@@ -309,16 +319,35 @@ class Thing:
     assert restored_from_format_1(host, definition) == ["1", "False"]
 
 
-def test_a_marker_of_format_1_is_found_as_a_fields_default(host):
-    definition = """
-UNSET = object()
+def test_a_marker_of_format_1_is_never_taken_for_another(host, run_file):
+    program = """
+from oarlock._codec.values import Serialized
+from tests.saved.stored import save_bytes
+
+PAD, END, OLD, NEW, UNSET = (object() for _ in range(5))
+NAMES, latest = {PAD: "PAD", END: "END"}, NEW if sys.argv[2:] else OLD
+AGES = {OLD: 1, NEW: 2}
+
+class Text(list):
+    def look(self): return NAMES[self[0]]
+
+class Age(list):
+    def look(self): return latest and AGES[self[0]]
+
 @dataclasses.dataclass
-class Thing:
-    number: int
-    name: str = "run"
-    limit: object = UNSET
-    x = property(lambda self: self.limit is Thing.limit)"""
-    assert restored_from_format_1(host, definition) == ["True", "True"]
+class Limit:
+    name: str = "PAD"
+    most: object = UNSET
+    def look(self): return self.most is UNSET
+
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    if not sys.argv[2:]:
+        saved = save_bytes(session, [Serialized([Text([END]), Age([OLD]), Limit()]).whole()])
+        sys.exit(print(pickle.dumps(dataclasses.replace(saved, _contents=None)).hex()))
+    ref = session.restore(pickle.loads(bytes.fromhex(sys.argv[2])))
+    print(*session.call(lambda value: [*(each.look() for each in value), value[2] == Limit()], ref).get())
+"""
+    assert run_file(SCRIPT + program, host, run_file(SCRIPT + program, host).strip()) == "END 1 True True\n"
 
 
 def test_the_next_run_finds_markers_in_any_kind_of_holder(host):

@@ -41,7 +41,7 @@ class StoredClass(NamedTuple):
     own_orders: dict[str, tuple[str, ...]]
     """Those that it does not inherit. They tell a named tuple from a subclass of the same name."""
     markers: dict[bytes, set[str]]
-    """By uid, the likely names of each bare `object()` that both the definition and the value hold."""
+    """By uid, any attributes and globals that hold each bare `object()` which it shares with the value."""
     needs: set[bytes]
     """The uids of the classes that it or its methods refer to."""
     is_in_value: bool
@@ -101,31 +101,31 @@ def _classes_in(package: bytes, values_markers: set[bytes]) -> Iterator[StoredCl
             name=f"{after['__module__'].replace('__mp_main__', '__main__')}:{after['__qualname__']}",
             can_run=can_run,
             words=(*(each if type(each) in (str, bytes, int) else None for each in inherited),),
-            orders=_orders(inherited),
-            own_orders=_orders(definitions[uid]),
-            markers=_names_before(values_markers, used),
+            orders=_orders_in(_attributes(inherited)),
+            own_orders=_orders_in(_attributes(definitions[uid])),
+            markers=_names_of(values_markers, used),
             needs={each for each in used if type(each) is bytes and each in bases},
             is_in_value=not at,
         )
 
 
-def _names_before(markers: set[bytes], words: list[Any]) -> dict[bytes, set[str]]:
-    names, name = dict[bytes, set[str]](), ""
+def _names_of(markers: set[bytes], words: list[Any]) -> dict[bytes, set[str]]:
+    named = [*_attributes(words).items()]
     for each in words:
-        if type(each) is str and each.isidentifier() and each != "look_up":
-            name = each
-        elif type(each) is _Marker and each in markers:
-            names.setdefault(bytes(each), set()).add(name)
-    return names
+        match each:
+            case (bytes(), dict(values)):  # The globals of one namespace, in `methods.Values`
+                named += values.items()
+    held = markers.intersection(each for each in words if type(each) is _Marker)
+    return {bytes(uid): {name for name, value in named if value == uid} for uid in held}
 
 
-def _orders(words: list[Any]) -> dict[str, tuple[str, ...]]:
+def _attributes(words: list[Any]) -> dict[str, Any]:
     attributes = {}
     for each in words:
         match each:
             case (bytes(), str(name), int(), (value,), *_):  # The arguments of `classes.assign`
                 attributes[name] = value
-    return _orders_in(attributes)
+    return attributes
 
 
 def _words(block: bytes) -> list[Any]:
@@ -138,7 +138,10 @@ def _pickle_in(block: memoryview) -> memoryview:
 
 
 def _constants(text: memoryview) -> Iterator[Any]:
-    """The strings, bytes, integers, markers and tuples that a pickle pushes. In a tuple, all else is None."""
+    """The strings, bytes, integers, markers and tuples that a pickle pushes.
+
+    In a tuple, a dict has only its markers, and all else is None.
+    """
     stack, marks, memo = list[Any](), list[int](), list[Any]()
     for operation, value, _ in pickletools.genops(bytes(text)):
         name, taken = operation.name, operation.stack_before
@@ -155,6 +158,11 @@ def _constants(text: memoryview) -> Iterator[Any]:
                     value = memo[value or 0]
                 case "REDUCE", [_, (bytes(uid), None)] if len(uid) == _UID_BYTES:
                     value = _Marker(uid)
+                case "EMPTY_DICT", _:
+                    value = {}
+                case "SETITEM" | "SETITEMS", [dict(value), *items]:
+                    pairs = zip(items[::2], items[1::2], strict=True)
+                    value |= {key: each for key, each in pairs if (type(key), type(each)) == (str, _Marker)}
                 case _, items if "TUPLE" in name:
                     value = (*items,)
             stack[start:] = [value] * len(operation.stack_after)

@@ -147,8 +147,10 @@ def _like(stored: StoredClass) -> dict[bytes, Any]:
     if own is None or not stored.is_like(own, _fields(own).split(", ")):
         return {}
     found: dict[bytes, Any] = {stored.uid: own}
+    module = sys.modules.get(own.__module__)
+    made = names_of_new_markers([module] if stored.markers else [])  # Any other name may be a variable's.
     for uid, names in stored.markers.items():
-        held = (getattr(own, name, getattr(sys.modules.get(own.__module__), name, None)) for name in names)
+        held = (getattr(holder, name, None) for name in names & made for holder in (own, module))
         if len(markers := {each for each in held if type(each) is object}) != 1:
             return {}
         (found[uid],) = markers

@@ -26,6 +26,8 @@ _MOST_STEPS, _MOST_PLACES = 16, 8
 """So does a deeper structure, or one that has the same object in more places."""
 _MOST_MEMBERS = 2000
 """No more are looked at behind one variable, the nearest first."""
+_MOST_VISITS = 2
+"""To one holder, from each global. Its shortest route may be a variable that will hold another."""
 _LEAVES = frozenset(map(id, (str, bytes, int, float, bool, NoneType, object)))
 _REUSE = 10
 """A search's result serves for this many times as long as it took, so a burst of saves needs few."""
@@ -47,12 +49,13 @@ def routes_to(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> list[
 
 def _search(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Iterator[tuple[bytes, Route]]:
     queue: list[tuple[Route, Route, object]] = [((name,), (), root) for name, root in roots.items()]
-    seen, places, looked_at = set[int](), Counter[tuple[int, Route]](), Counter[Route]()
+    visits, places = Counter[tuple[int, Route]](), Counter[tuple[int, Route]]()
+    looked_at = Counter[Route]()
     for route, outer, owner in queue:
         is_namespace = issubclass(type(owner), ModuleType | type)
-        if id(owner) in seen or (looked_at[outer] > _MOST_MEMBERS and not is_namespace):
+        visits[visit := (id(owner), route[:2])] += 1
+        if visits[visit] > _MOST_VISITS or (looked_at[outer] > _MOST_MEMBERS and not is_namespace):
             continue
-        seen.add(id(owner))
         looked_at[outer] += len(members := _members(owner))
         for key, each in members.items():
             variable = (*route, key) if is_namespace else outer
