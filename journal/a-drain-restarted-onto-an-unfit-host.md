@@ -11,6 +11,7 @@ The trial's template is let go at once, or a preload's lock would meet the resta
 
 **A way back.** Only a whole session can show that `set_up` fails there. So the supervisor [keeps the drained slots](a-cut-during-a-pending-drain.md) until one serves, and returns to them after an error that is not retried, or once a new host is blamed.
 Each further try is an outage, so those hosts wait for 2 minutes, doubling up to 30.
+At first that held only while no other replica served, as a further check found. `test_one_of_several_replicas_returns_to_its_draining_host` shows it.
 
 **Cost.** Such a drain imports the preload once more, while the old session serves.
 

@@ -15,7 +15,7 @@ from oarlock.errors import Cause
 from tests.fleet.split_networks import comes_true, supervise
 from tests.host.test_environments import permitted, private_network
 from tests.support import sessions as rig
-from tests.support.fleet import cli, host_paused, hosts_of, leased, until
+from tests.support.fleet import agent, cli, host_paused, hosts_of, leased, until
 from tests.support.processes import part_of
 
 pytestmark = [pytest.mark.long, pytest.mark.usefixtures("patient_placement")]
@@ -186,3 +186,22 @@ def test_an_error_of_set_up_costs_a_service_no_slots_of_a_pending_drain():
         first.send(os._exit, 1)
         until(lambda: supervisor._scheduler.is_suspended and not supervisor._roster.spent, 60)
         until(lambda: supervisor.serving, 30)
+
+
+def test_one_of_several_replicas_returns_to_its_draining_host(tmp_path):
+    def set_up(session):
+        session.call(lambda: 1 / ("IS_SPARE" not in os.environ)).gather()
+        sessions.append(session)
+
+    sessions, path = [], tmp_path / "hosts"
+    with (
+        rig.fleet_of(1, 1, 1, 1) as hosts,
+        agent("--slots", "1", env={**os.environ, "IS_SPARE": "1"}) as spare,
+        oarlock.Supervisor(set_up, 2, hosts=path, replicas=2, on_failure=id) as supervisor,
+    ):
+        path.write_text("\n".join(hosts))
+        until(lambda: supervisor.serving == 2, 60)
+        path.write_text("\n".join([*hosts, spare.host]))
+        cli("drain", hosts[0])
+        until(lambda: sessions[2:] and supervisor.serving == 2, 60)
+        assert hosts[0] in hosts_of(sessions[2])

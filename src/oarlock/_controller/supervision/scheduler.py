@@ -62,6 +62,8 @@ class Scheduler(Generic[_T]):
         """It has room to leave a draining host, and retires as soon as no update needs it."""
         self._moving: Retiree | None = None
         """It has done so, and the next attempt is its restart."""
+        self._serving_before_move = 0
+        """Until that restart serves."""
         self._most_serving, self._served_in_a_drain = 0, False
         self.thread: threading.Thread | None = None
         self.pid, self.has_stopped = 0, False
@@ -208,7 +210,11 @@ class Scheduler(Generic[_T]):
         if serving := self._roster.serving:
             self._served_in_a_drain = bool(self._roster.draining)
         may_return = self._served_in_a_drain or not self.is_suspended
-        self._builder.drained.review(are_needed=may_return and not serving)
+        if len(serving) >= min(self._serving_before_move, self._roster.replicas_wanted):
+            self._serving_before_move = 0
+        self._builder.drained.review(
+            are_needed=bool(self._serving_before_move) or (may_return and not serving)
+        )
 
     def _mind_the_line(self) -> None:
         """Between attempts, only a missing replica or a successor keeps its place in line for slots."""
@@ -228,6 +234,7 @@ class Scheduler(Generic[_T]):
             return
         self._may_move = None
         if replica:
+            self._serving_before_move = len(roster.serving)
             self._moving = roster.retire(replica)
             self._hurry_retiring()
 
