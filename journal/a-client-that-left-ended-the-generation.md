@@ -10,6 +10,8 @@ So did a `recv` on another branch, or one after a request that had failed ahead 
 **Fix.** A step's lost error ends the generation only after it has caused refusals for 5 s, however old it is. The refusal says to call `sync` until it returns, and the manual's loop does.
 An update's collectives overlook steps' failures, and clear none: sessions that have served no request repeat an update, so it cannot depend on a request's state.
 
+**A first fix fell short.** An independent check of the fixes, run by a model, showed that the departed request's own refusal started the clock, so a quiet service's next request ended the generation. A pause now counts as at most 0.5 s.
+
 **Rules that were weighed on paper.** Each would let a service go on with no `sync`, and each permits on a guess.
 If `recover()` cleared steps' errors, or a refusal counted as getting its cause, another client's retry would clear the failed `send` that was to grow this client's cache, whose next step would then sum unlike caches with no error.
 Counting a failure only against workers that got part of its step would miss a change that has a step for each rank.

@@ -12,6 +12,10 @@ If there is still none, no value can be on its way, so each worker forgets those
 **Rules that were weighed on paper.** Excusing the wait in the meeting would hide a hung rank from the sums behind it. Skipping the stream would leave its first message refused.
 Meeting after the wait would meet behind a loader's next long command.
 
+**Two regressions,** found by an independent check of this fix, run by a model, left a first `recv` waiting until it was called stuck.
+Only a command's own thread could write the reply, so a job's `recv` went untold while the command waited for it. Replies now take a lock, and any thread may tell.
+And streams were awaited one at a time, though one's command could need another's `recv`. They are now awaited together.
+
 **Tests.** `test_a_sessions_recover_spares_a_long_command_on_a_stream_without_messages`, and the two after it.
 
-**Cost.** One more kind of reply, once for each worker and stream. Only the command's own thread can write it. So if a stream's very first `recv` is in a job that its command waits for, and its sender neither sends nor fails, a session's `recover()` does not fail it, and it is reported as stuck. That was read in the code, and not run.
+**Cost.** One more kind of reply, once for each worker and stream, and a lock for each reply.

@@ -62,6 +62,17 @@ def test_a_bad_request_that_fails_ahead_of_its_stages_ends_nothing():
         assert after_sync(session, pass_value)[1] == 7
 
 
+def test_a_quiet_time_after_the_requests_own_refusal_ends_nothing(monkeypatch):
+    monkeypatch.setattr(failures, "UNSEEN_S", 0.2)
+    with quiet(2) as session:
+        with session.step():
+            session.send(fail_on, [1])
+            session.send(total)
+        session.call(int).gather()
+        time.sleep(0.3)
+        assert after_sync(session, total) == [2, 2]
+
+
 def leave_an_error(session, monkeypatch, age):
     if age != "new":
         monkeypatch.setattr(failures, "KEPT_ERRORS", 2)

@@ -92,13 +92,24 @@ def test_it_waits_for_that_stream_and_allows_its_first_messages(recover, gate, d
         assert list(map(outcome, stages(stream, 7))) == [None, 7]
 
 
-def test_it_fails_that_streams_first_recv_if_that_begins_meanwhile(recover, gate):
+def receive_in_a_job():
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(receive).result()
+
+
+@pytest.mark.parametrize(
+    ("take", "is_needed"), [(receive, False), (receive, True), (receive_in_a_job, False)]
+)
+def test_it_fails_that_streams_first_recv_if_that_begins_meanwhile(recover, gate, take, is_needed):
     with oarlock.Session(3, on_error=bool) as session, ThreadPoolExecutor(1) as other:
-        stream = session.stream()
-        assert outcome(InSteps(stream).on(2).call(int, "x")) == "ValueError"
+        earlier, stream = session.stream(), session.stream()
+        for each in earlier, stream:
+            assert outcome(InSteps(each).on(2).call(int, "x")) == "ValueError"
         with stream.step():
             stream.on(1).send(gate.wait)
-            waiting = stream.on(1).call(receive)
+            waiting = stream.on(1).call(take)
+        if is_needed:
+            waiting = InSteps(earlier).on(1).call(int, waiting)
         recovering = other.submit(recover, session)
         until(lambda: session._queue.sequencer.issuers.steps.last_recovery)
         session.call(int).gather()

@@ -277,8 +277,6 @@ class Executor:
     def _acknowledge(self, number: int) -> None:
         """The last worker to get here notifies, so that a host answers once. A subset has no known last."""
         health = self._health
-        if self._outcomes.untold:
-            self._outcomes.tell()
         health.finish(number)
         self._eager_until = number + _EAGER_COMMANDS
         if not self._replier.watched[0] and (health.targets or health.done.reached(number, 0)):
@@ -359,7 +357,6 @@ class Executor:
         if not is_value:  # A job may have been just about to send.
             this_worker().context(health).p2p.take_memory_back()
         health.unheard.clear()
-        self._outcomes.tell()
         return raised
 
     def _report_value(self, number: int, error: BaseException) -> Raised:

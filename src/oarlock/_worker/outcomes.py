@@ -23,11 +23,9 @@ from oarlock._worker.replies import Replier
 class Outcomes:
     def __init__(self, health: StreamHealth, replier: Replier) -> None:
         self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
-        self.untold: dict[tuple[int, int], bytes] = {}
-        """The payloads of replies that other threads have left for the command's, by kind and number."""
         self._failed_in = 0
         health.on_refusal = self._blame
-        health.on_message = partial(self._tell_soon, commands.HAS_MESSAGES, health.stream, b"")
+        health.on_message = partial(self._replier.tell, commands.HAS_MESSAGES, health.stream, b"")
         health.misses.add_stream(health.stream, health.words)
 
     def note_failure(self, raised: Raised, is_load: bool, is_withdrawal: bool) -> None:
@@ -126,14 +124,4 @@ class Outcomes:
 
     def _blame(self, entry: Entry, rank: int) -> None:
         blamed = entry.root, rank, not entry.origin, entry.is_plain
-        self._tell_soon(commands.BLAMED, entry.origin or entry.key, marshal.dumps(blamed))
-
-    def _tell_soon(self, kind: int, number: int, payload: bytes) -> None:
-        self.untold[kind, number] = payload
-        if self._health.is_command_thread():  # No other may write replies.
-            self.tell()
-
-    def tell(self) -> None:
-        while self.untold:
-            (kind, number), payload = self.untold.popitem()
-            self._replier.tell(kind, number, payload)
+        self._replier.tell(commands.BLAMED, entry.origin or entry.key, marshal.dumps(blamed))

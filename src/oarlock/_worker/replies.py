@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import marshal
 import os
+import threading
 from typing import Any
 
 import msgspec
@@ -31,6 +32,8 @@ class Replier:
         self._replied_bytes, self._news, self.watched = memory.replied_bytes, memory.news, memory.watched
         self._ring = stream.ring if isinstance(stream, RingStream) else None
         self._index = health.rank - health.table.node.first
+        self._writing = threading.RLock()
+        """Held for a whole frame, since any of a command's threads may `tell`."""
 
     def notify(self) -> None:
         """Asks whoever gathers this host's replies to look now."""
@@ -42,7 +45,8 @@ class Replier:
     def tell(self, kind: int, number: int, payload: bytes) -> None:
         """For news of a failure, which no later acknowledgement on any stream may overtake."""
         self._write(kind, number, payload)
-        self._news[self._index] += 1
+        with self._writing:
+            self._news[self._index] += 1
         self.notify()
 
     def release(self, key: int) -> None:
@@ -95,13 +99,14 @@ class Replier:
         health = self._health
         health.end_if_forked(0)
         health.check()
-        if self._ring and self._ring.write_frame(kind, health.rank, number, payload):
-            return
-        frame = encode(kind, health.rank, number, payload)
-        written = self._stream.write((frame,))
-        self._replied_bytes[self._index] += written
-        if written < len(frame):
-            self._write_rest(memoryview(frame)[written:])
+        with self._writing:
+            if self._ring and self._ring.write_frame(kind, health.rank, number, payload):
+                return
+            frame = encode(kind, health.rank, number, payload)
+            written = self._stream.write((frame,))
+            self._replied_bytes[self._index] += written
+            if written < len(frame):
+                self._write_rest(memoryview(frame)[written:])
 
     def _write_rest(self, rest: memoryview) -> None:
         health = self._health

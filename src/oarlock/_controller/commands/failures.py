@@ -34,9 +34,22 @@ UNSEEN_S = 5.0
 """How long one unseen error may have collectives refused: in a supervised session, or if it is lost."""
 
 
+class Blame:
+    """For how long an error has had collectives refused."""
+
+    def __init__(self, now_s: float) -> None:
+        self._last_s, self._total_s = now_s, 0.0
+
+    def renew(self, now_s: float, is_plain: bool) -> bool:
+        """Returns whether that is too long. A request's own refusal may have reached nobody, hours ago."""
+        gap_s, self._last_s = now_s - self._last_s, now_s
+        self._total_s += gap_s if is_plain else min(gap_s, UNSEEN_S / 10)
+        return self._total_s > UNSEEN_S
+
+
 class Failure:
     __slots__ = (
-        "blamed_at_s",
+        "blame",
         "fed",
         "folded_into",
         "host",
@@ -52,7 +65,7 @@ class Failure:
     def __init__(self, raised: Raised, host: str, now_s: float) -> None:
         self.raised, self.host, self.ripe_at_s = raised, host, now_s + GRACE_S
         self.is_reported = self.is_claimed = False
-        self.blamed_at_s = 0.0
+        self.blame: Blame | None = None
         self.named: set[int] = set()
         """The keys of the commands that it has failed, while refs name them."""
         self.fed: list[weakref.ref[object]] = []
@@ -110,8 +123,8 @@ class Failures:
         self.ranks: dict[int, int] = {}
         """For each of `by_key`, a bit for each rank on which it has failed."""
         self._last_folded = [0] * MAX_STREAMS
-        self._old_blamed_at_s: dict[int, float] = {}
-        """By key, when a forgotten error first had a collective refused, since the last `sync`."""
+        self._old_blames: dict[int, Blame] = {}
+        """By key, those of forgotten errors, since the last `sync`."""
         self._detailed: deque[Failure] = deque()
 
     def add(self, key: int, rank: int, failure: Failure) -> None:
@@ -148,13 +161,13 @@ class Failures:
             return failure.count > 0 and failure in self._folds.values()
         return failure.folded_into in self._folds.values() or self.unseen.get(failure.raised.root) is failure
 
-    def note_blamed(self, failure: Failure, now_s: float) -> bool:
+    def note_blamed(self, failure: Failure, now_s: float, is_plain: bool) -> bool:
         """It has had a collective refused. Returns whether that has gone on for too long."""
-        failure.blamed_at_s = failure.blamed_at_s or now_s
-        return now_s - failure.blamed_at_s > UNSEEN_S and self.is_unseen(failure)
+        failure.blame = failure.blame or Blame(now_s)
+        return failure.blame.renew(now_s, is_plain) and self.is_unseen(failure)
 
     def note_old_blamed(self, key: int, now_s: float) -> bool:
-        return now_s - self._old_blamed_at_s.setdefault(key, now_s) > UNSEEN_S
+        return self._old_blames.setdefault(key, Blame(now_s)).renew(now_s, is_plain=False)
 
     def is_lost(self, failure: Failure) -> bool:
         """Whether it is unseen, and no ref or future could raise it."""
@@ -206,8 +219,8 @@ class Failures:
 
     def take_unseen(self, stream: int | None, is_shown: Callable[[int], bool]) -> Failure | None:
         """The first, on one stream or on any, but for those whose key `is_shown`."""
-        for key in [key for key in self._old_blamed_at_s if stream in (None, split_key(key)[0])]:
-            del self._old_blamed_at_s[key]
+        for key in [key for key in self._old_blames if stream in (None, split_key(key)[0])]:
+            del self._old_blames[key]
         is_left = self.is_anothers or (lambda _: False)
         for streams, fold in self._folds.items():
             if fold.count and (stream is None or stream in streams) and not is_left(fold.first.raised.root):

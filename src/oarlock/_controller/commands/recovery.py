@@ -41,21 +41,21 @@ class _WithoutMeeting:
 
     def __init__(self, queue: CommandQueue) -> None:
         """Call it between steps."""
-        self._queue, self._callers, self._up_to = queue, queue.sequencer.issuers.callers(), 0
+        self.queue, self._callers, self._up_to = queue, queue.sequencer.issuers.callers(), 0
         queue.sequencer.in_turn(self._mark)
 
     def _mark(self) -> None:
-        self._up_to = self._queue.sequencer.force_sync()
-        self._queue.streams.generation.links.flush()
+        self._up_to = self.queue.sequencer.force_sync()
+        self.queue.streams.generation.links.flush()
 
     def is_ready(self) -> bool:
-        (generation := self._queue.streams.generation).check()
-        has_finished = 0 < self._up_to <= self._queue.sets.everyone.lowest(generation.results.done)
-        return has_finished or _has_messages(self._queue)
+        (generation := self.queue.streams.generation).check()
+        has_finished = 0 < self._up_to <= self.queue.sets.everyone.lowest(generation.results.done)
+        return has_finished or _has_messages(self.queue)
 
     def finish(self) -> bool:
         """Once it is ready. Returns False if the workers must meet after all."""
-        if _has_messages(queue := self._queue):
+        if _has_messages(queue := self.queue):
             return False
         refusals = (results := queue.streams.generation.results).failures.refusals
         last = min(refusals.latest_failure[queue.index], self._up_to)
@@ -77,27 +77,36 @@ def recover(queues: Sequence[CommandQueue], timeout_s: float | None) -> None:
     expiry_s, issued = time.monotonic() + (math.inf if timeout_s is None else timeout_s), list[_Issued]()
     recovered_at_s.set(time.monotonic())
     with _under_way(queues):
-        for queue in _meetings_first(queues):
-            if issued and not _has_messages(queue):
-                with Step(queue, expiry_s):
-                    alone = _WithoutMeeting(queue)
-                while not alone.is_ready():
-                    if time.monotonic() >= expiry_s:
-                        raise TimeoutError(f"earlier commands of stream {queue.index} did not finish in time")
-                    queue.fetches.callbacks.settle_while_blocked()
-                    time.sleep(_POLL_S)
-                if alone.finish():
-                    continue
+        waiting = []
+        for queue in queues:
             with Step(queue, expiry_s):
-                issued.append(_issue(queue))
+                if issued and not _has_messages(queue):
+                    waiting.append(_WithoutMeeting(queue))
+                else:
+                    issued.append(_issue(queue))
+        for late in _late_meetings(waiting):
+            if late:
+                with Step(late, expiry_s):
+                    issued.append(_issue(late))
+            elif time.monotonic() >= expiry_s:
+                raise TimeoutError("another stream's earlier commands did not finish in time")
+            else:
+                queues[0].fetches.callbacks.settle_while_blocked()
+                time.sleep(_POLL_S)
         for each in issued:
             each.verdict.result(None if expiry_s == math.inf else max(expiry_s - time.monotonic(), 0))
         _conclude(issued)
 
 
-def _meetings_first(queues: Sequence[CommandQueue]) -> list[CommandQueue]:
-    """The other streams' commands may be waiting for a receive that only a meeting can fail."""
-    return [queues[0], *sorted(queues[1:], key=_has_messages, reverse=True)]
+def _late_meetings(waiting: list[_WithoutMeeting]) -> Iterator[CommandQueue | None]:
+    """Finishes them in any order, as one's commands may wait for another's. Yields None to have a pause."""
+    while waiting:
+        if not (ready := next((each for each in waiting if each.is_ready()), None)):
+            yield None
+            continue
+        waiting.remove(ready)
+        if not ready.finish():
+            yield ready.queue
 
 
 def recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> Coroutine[Any, Any, None]:
@@ -111,17 +120,20 @@ async def _recover_in_task(queues: Sequence[CommandQueue], caller: Any) -> None:
 
     issued = list[_Issued]()
     with _under_way(queues):
-        for queue in _meetings_first(queues):
+        waiting = []
+        for queue in queues:
             queue.sequencer.issuers.note_between_steps(caller)
-            if issued and not _has_messages(queue):
-                async with Step(queue):
-                    alone = await queue.bridge.run(partial(_WithoutMeeting, queue))
-                while not alone.is_ready():
-                    await asyncio.sleep(_POLL_S)
-                if alone.finish():
-                    continue
             async with Step(queue):
-                issued.append(await queue.bridge.run(partial(_issue, queue)))
+                if issued and not _has_messages(queue):
+                    waiting.append(await queue.bridge.run(partial(_WithoutMeeting, queue)))
+                else:
+                    issued.append(await queue.bridge.run(partial(_issue, queue)))
+        for late in _late_meetings(waiting):
+            if late:
+                async with Step(late):
+                    issued.append(await late.bridge.run(partial(_issue, late)))
+            else:
+                await asyncio.sleep(_POLL_S)
         for each in issued:
             await asyncio.shield(asyncio.wrap_future(each.verdict))
         _conclude(issued)

@@ -228,7 +228,7 @@ class Results:
             is_lost = failures.is_lost(failure) and failure not in map(
                 self.known_error, self.requests.values()
             )
-            text, is_overdue = failure.raised.traceback, failures.note_blamed(failure, now_s)
+            text, is_overdue = failure.raised.traceback, failures.note_blamed(failure, now_s, is_plain)
         elif is_lost := is_own and failures.may_be_folded(root):
             text, is_overdue = f"It is over {KEPT_ERRORS} errors old.", failures.note_old_blamed(key, now_s)
         else:
