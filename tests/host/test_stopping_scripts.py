@@ -91,6 +91,25 @@ def test_a_script_that_dies_of_the_ending_runs_its_handler_first(tmp_path):
     assert saves(tmp_path, source, freeze_relay) == ["saved0", "saved1"]
 
 
+def test_a_handler_runs_before_the_endings_error_can_remove_it(tmp_path):
+    source = """
+        import oarlock
+        signal.signal(signal.SIGTERM, lambda *_: note("saved"))
+        time.sleep(1)
+        try:
+            while True:
+                oarlock.barrier()
+                note("ready")
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    """
+
+    def kill_relay(command):
+        os.kill(named(command.pid, "oarlock-relay"), signal.SIGKILL)
+
+    assert saves(tmp_path, source, kill_relay) == ["saved0", "saved1"]
+
+
 def test_a_sigterm_that_reaches_the_relay_but_no_script_is_passed_on(tmp_path):
     def stop_some(command):
         for pid in named(command.pid, "oarlock-relay"), command.pid:

@@ -19,6 +19,7 @@ from typing import Any, ParamSpec, TypeAlias, TypeVar
 
 from oarlock._compat.signals import saving_signals
 from oarlock._native import is_in_command
+from oarlock.errors import SessionEnded
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -26,6 +27,7 @@ _Handler: TypeAlias = Callable[[int, FrameType | None], object]
 _OnInterrupt: TypeAlias = Callable[[str, BaseException], object]
 _held: dict[int, tuple[_Handler, float]] = {}
 """With the time at which each came. Only the main thread changes it."""
+before_raising_the_ending: list[Callable[[], None]] = []
 last_came_at: dict[int, float] = {}
 survived: set[int] = set()
 """The signals whose handlers have returned, as one that only sets a flag does."""
@@ -51,6 +53,10 @@ def holding_signals(
                 if as_guest is None or is_in_command():
                     return chosen(*args, **named)
                 return as_guest(chosen, args, named)
+            except SessionEnded:
+                for hook in before_raising_the_ending:
+                    hook()
+                raise
             finally:
                 if _held:
                     _release(sys._getframe())

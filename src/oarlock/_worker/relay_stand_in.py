@@ -49,9 +49,13 @@ class RelayStandIn:
         if now >= self._due_at and (is_orphan or _has_handler()):
             self._send_sigterm()
 
-    def before_dying_of_the_ending(self) -> None:
-        """On the main thread. The script's handler runs before this returns, unless it has run already."""
-        overdue = time.monotonic() + KILL_AFTER_S
+    def await_sigterm(self) -> None:
+        """After the ending, so that the main thread's error cannot overtake the signal for its handler."""
+        health, overdue = self._health, time.monotonic() + PING_S
+        if not (
+            health.cause and health.is_original and threading.current_thread() is threading.main_thread()
+        ):
+            return
         while _has_handler() and not self._has_heard() and time.monotonic() < overdue:
             time.sleep(PING_S / 25)
         if _has_handler():

@@ -25,6 +25,7 @@ from typing import Any, NoReturn
 
 from oarlock import _native
 from oarlock._collectives.context import current
+from oarlock._collectives.held_signals import before_raising_the_ending
 from oarlock._compat.program import join_threads, run_as_main, run_exit_functions
 from oarlock._health.status_table import (
     ENDED,
@@ -73,6 +74,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     if script.offered_input is not None:
         take_input(script.offered_input)
     start_thread("oarlock-script", watch_script, health, stand_in := RelayStandIn(health))
+    before_raising_the_ending.append(stand_in.await_sigterm)
     streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()
     if not script.keep_gloo:
@@ -196,9 +198,8 @@ def _run(script: Script, health: StreamHealth, stand_in: RelayStandIn) -> int:
         try:
             try:
                 _run_as_main(script)
-            except Exception:
-                if health.cause and health.is_original:
-                    stand_in.before_dying_of_the_ending()
+            except (Exception, SystemExit):
+                stand_in.await_sigterm()  # The ending may have come through native code, such as DDP's.
                 raise
         except SystemExit:
             raise
