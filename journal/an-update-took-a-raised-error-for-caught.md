@@ -9,6 +9,7 @@
 **Fix.** The update keeps the exceptions that callers get, and reads their tracebacks afterwards. One is caught if it reached a function of `fn`'s that then returned. The standard library's pools and loops do not count. A command between a block's barriers is never forgiven. Nor is a block that an exception broke off, after which `update` used to return just before the generation ended.
 
 **Too strict at first.** A further check found three ordinary forms refused: a helper that raises its own error instead, `except*` round a task group, and a generator that is not exhausted. So the proof also follows a function's callers, and on the update's own loop an error is caught if it has ended no task outside a group.
+Counting any generator as a catcher was undone: a context manager that raised its own error was then forgiven. A generator must run to its end.
 
 **Not chosen.** Failing for every error is simpler, but a program that tries a cache and falls back then cannot restart.
 

@@ -185,6 +185,7 @@ def test_an_error_of_set_up_costs_a_service_no_slots_of_a_pending_drain():
         errors.append(OSError())
         first.send(os._exit, 1)
         until(lambda: supervisor._scheduler.is_suspended and not supervisor._roster.spent, 60)
+        until(lambda: not supervisor._scheduler.enders, 60)
         until(lambda: supervisor.serving, 30)
 
 

@@ -110,7 +110,7 @@ def catch_in_a_generator(model):
             with contextlib.suppress(oarlock.CommandError):
                 yield model.session.call(divmod, 1, divisor).get()
 
-    next(candidates())
+    list(candidates())
 
 
 async def catch_a_group(model):
@@ -127,6 +127,18 @@ async def catch_awaited_translations(model):
 def translate_in_a_job(model):
     with ThreadPoolExecutor(1) as pool:
         pool.submit(contextvars.copy_context().run, translate, model)
+
+
+def relabel_in_a_job(model):
+    @contextlib.contextmanager
+    def relabelling():
+        try:
+            yield
+        except oarlock.CommandError as error:
+            raise KeyError from error
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(contextvars.copy_context().run, relabelling()(model.session.call(divmod, 1, 0).get))
 
 
 async def translate_in_a_task(model):
@@ -186,6 +198,7 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         fail_in_a_task,
         fail_in_a_job,
         translate_in_a_job,
+        relabel_in_a_job,
         translate_in_a_task,
         drop_a_group,
         catch_after_a_block,
@@ -228,6 +241,24 @@ async def drop_a_failed_load(model):
     await asyncio.wait([asyncio.create_task(model.session.aio.load_checkpoint("absent.safetensors"))])
 
 
+async def drop_a_groups_failed_thread(model):
+    async def load_all():
+        async with asyncio.TaskGroup() as group:
+            group.create_task(asyncio.to_thread(model.session.load_checkpoint, "absent.safetensors"))
+
+    await asyncio.wait([asyncio.create_task(load_all())])
+
+
+async def leave_a_generators_push(model):
+    async def shards():
+        yield await model.session.aio.scatter(iter([1]))
+
+    async def load_all():
+        return [each async for each in shards()]
+
+    model.load = asyncio.create_task(load_all())
+
+
 async def leave_a_push(model):
     model.load = asyncio.create_task(model.session.aio.scatter(iter([1])))
 
@@ -238,6 +269,8 @@ async def leave_a_push(model):
         (drop_a_failed_task, "ZeroDivisionError"),
         (keep_a_failed_future, "ZeroDivisionError"),
         (drop_a_failed_load, "absent"),
+        (drop_a_groups_failed_thread, "absent"),
+        (leave_a_generators_push, "await that task"),
         (leave_a_push, "await that task"),
     ],
 )

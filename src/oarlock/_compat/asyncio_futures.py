@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import gc
 import sys
 import threading
 import types
@@ -80,6 +81,10 @@ def waiting_frames(task: Any) -> list[types.FrameType]:
     while type(awaited) is types.CoroutineType and awaited.cr_frame:
         frames.append(awaited.cr_frame)
         awaited = awaited.cr_await
+        while type(awaited).__name__ == "async_generator_asend":
+            awaited = next(
+                each for each in gc.get_referents(awaited) if type(each) is types.AsyncGeneratorType
+            ).ag_await
     return frames
 
 

@@ -34,12 +34,12 @@ def _last_stack(error: BaseException) -> list[FrameType]:
 def _catchers_stack(error: BaseException) -> list[FrameType]:
     """Empty unless the program stopped the error, and any that it raised in that one's place."""
     for frame in (stack := _last_stack(error)):
-        if _has_returned(frame) or frame.f_code.co_flags & inspect.CO_GENERATOR:
+        if _has_returned(frame):
             return [] if str(frame.f_globals.get("__name__")).partition(".")[0] in _CARRIERS else stack
     return []
 
 
-def _with_causes(error: BaseException) -> list[BaseException]:
+def with_causes(error: BaseException) -> list[BaseException]:
     """It, and all that it groups or was raised for."""
     found = [error]
     for each in found:
@@ -86,7 +86,7 @@ class Catches:
         )
 
     def _is_caught(self, error: BaseException, got_in: Collection[threading.Thread]) -> bool:
-        of_tasks = [each for each in self.task_errors if error in _with_causes(each)]
+        of_tasks = [each for each in self.task_errors if error in with_causes(each)]
         if any(
             got_in or frame in self.own_frames
             for each in (error, *of_tasks)

@@ -12,11 +12,17 @@ from typing import Any
 
 from oarlock._compat.asyncio_futures import has_unread_error, peek_at_error, waiting_frames
 from oarlock._controller.commands.aio import AsyncWorkers
+from oarlock._controller.supervision.catches import with_causes
 from oarlock.errors import OarlockError
 
 
 def _is_issuing(frames: Iterable[FrameType]) -> bool:
     return any(each.f_code.co_qualname.startswith(f"{AsyncWorkers.__name__}.") for each in frames)
+
+
+def _is_oarlocks(error: BaseException) -> bool:
+    modules = (str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_tb(error.__traceback__))
+    return isinstance(error, OarlockError) or any(each.startswith("oarlock.") for each in modules)
 
 
 class _Loop(asyncio.SelectorEventLoop):
@@ -66,6 +72,5 @@ def run_coroutine(
                 "the update returned before one of its tasks had issued a call: await that task"
             )
     for error in loop.unread_errors():
-        frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
-        if isinstance(error, OarlockError) or _is_issuing(frames):
-            raise error
+        if own := next(filter(_is_oarlocks, with_causes(error)), None):
+            raise own
