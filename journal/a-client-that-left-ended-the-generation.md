@@ -16,7 +16,8 @@ An update's collectives overlook steps' failures, and clear none: sessions that 
 If `recover()` cleared steps' errors, or a refusal counted as getting its cause, another client's retry would clear the failed `send` that was to grow this client's cache, whose next step would then sum unlike caches with no error.
 Counting a failure only against workers that got part of its step would miss a change that has a step for each rank.
 
-**What stays open.** Outside a step the same failure makes the calls of a swap for each rank, so it still ends the generation at once, and fails an update.
+**What stays open.** Healthy requests are refused until that `sync`. Their expected failures were first removed, which an independent check called weaker, so they are back.
+Outside a step the same failure makes the calls of a swap for each rank, so it still ends the generation at once, and fails an update.
 
 **Tests.** `tests/collectives/test_clients_that_leave.py`.
 

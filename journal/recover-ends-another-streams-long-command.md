@@ -15,6 +15,7 @@ Meeting after the wait would meet behind a loader's next long command.
 **Two regressions,** found by an independent check of this fix, run by a model, left a first `recv` waiting until it was called stuck.
 Only a command's own thread could write the reply, so a job's `recv` went untold while the command waited for it. Replies now take a lock, and any thread may tell.
 And streams were awaited one at a time, though one's command could need another's `recv`. They are now awaited together.
+In a third, every command between two failures counted as failed, so another thread's sound one left the stream refused. The controller now lists them.
 
 **Tests.** `test_a_sessions_recover_spares_a_long_command_on_a_stream_without_messages`, and the two after it.
 

@@ -159,3 +159,11 @@ def test_a_steps_unread_error_refuses_no_update_and_the_update_does_not_clear_it
         assert f"command {failed.command} failed" in refused(session.call(total))
         see_errors(session)
         assert session.call(total).get() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="a request changes state too")
+def test_a_sum_that_spans_stages_needs_no_sync_after_a_bad_request_whose_client_has_left():
+    with quiet(2) as session:
+        (requests := InSteps(session)).send(step, session.put({"weight": 1}), 1, 1, 1)
+        session.recover()
+        assert requests.call(total).get() == 2

@@ -233,3 +233,28 @@ def test_a_command_that_needs_a_bad_steps_result_stops_no_other_request(client_l
                 if client_leaves:
                     kept.clear()
                 assert InSteps(session).call(step, model).get(2) == [1, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.OarlockError, reason="the idle branch takes it for a swap")
+@pytest.mark.parametrize("routes", [[(0, 1), (0, 2)], [(1, 0), (2, 0)]], ids=["fork", "join"])
+def test_a_bad_request_where_branches_meet_stops_no_other_branch(routes):
+    def route(sender, receiver, bad_ranks=()):
+        fail_on(bad_ranks)
+        if oarlock.rank() == sender:
+            oarlock.send(7, receiver)
+        return oarlock.rank() == receiver and oarlock.recv(sender)
+
+    with quiet(3) as session:
+        for each in routes:
+            InSteps(session).send(route, *each)
+        InSteps(session).send(route, *routes[0], [0])
+        assert InSteps(session).call(route, *routes[1]).get(routes[1][1]) == 7
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.OarlockError, reason="it moves no value, like a swap")
+def test_a_bad_request_that_fails_ahead_of_its_step_stops_no_other():
+    with quiet(2) as session:
+        for bad_ranks in ([], [0]):
+            with session.step():
+                session.send(lambda _: pass_value(), session.call(fail_on, bad_ranks))
+        assert InSteps(session).call(pass_value).get(1) == 7

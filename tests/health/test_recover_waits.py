@@ -130,6 +130,16 @@ def test_a_loaders_own_error_refuses_no_sessions_recover_nor_lets_it_into_a_step
             assert outcome(other.submit(stream.on(1).call, receive).result()) == REFUSED
 
 
+def test_another_threads_sound_command_between_two_errors_leaves_no_stream_refused():
+    with oarlock.Session(2, on_error=bool) as session, ThreadPoolExecutor(1) as other:
+        stream = session.stream()
+        for _ in range(2):
+            assert outcome(stream.call(int, "x")) == "ValueError"
+            other.submit(stream.send, int).result()
+        session.recover()
+        assert list(map(outcome, stages(stream, 7))) == [None, 7]
+
+
 def test_an_expired_save_refuses_no_messages_and_no_recover(gate):
     def save():
         with session.deadline(0):

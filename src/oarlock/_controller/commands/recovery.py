@@ -58,9 +58,9 @@ class _WithoutMeeting:
         if _has_messages(queue := self.queue):
             return False
         refusals = (results := queue.streams.generation.results).failures.refusals
-        last = min(refusals.latest_failure[queue.index], self._up_to)
-        failed = range(refusals.first_failure[queue.index], last + 1)
-        unsettled, orphan = (first_doubted(each, failed) for each in _doubts(queue, self._callers))
+        with results.lock:
+            failed = refusals.failed_commands(queue.index, self._up_to)
+        unsettled, orphan = (first_doubted(each, *failed) for each in _doubts(queue, self._callers))
         if not unsettled:
             queue.sequencer.recover_alone(self._up_to, orphan)
             with results.lock:

@@ -13,6 +13,7 @@ from oarlock.errors import MessageRefused
 
 _TOO_MANY = 3
 """On one rank, since a single bad request has all its later stages refused."""
+_KEPT_FAILURES = 1 << 14
 
 
 class Failure(Protocol):
@@ -26,8 +27,9 @@ class Refusals:
         self.latest_failure, self.recovered_in = [0] * MAX_STREAMS, [0] * MAX_STREAMS
         self.times_s: list[dict[int, tuple[int, float]]] = [{} for _ in range(MAX_STREAMS)]
         """By stream, each rank's first such commands since `recover`: the rank, and when each is ripe."""
-        self.first_failure = [0] * MAX_STREAMS
-        """Of a stream that is revoked. No earlier command has failed since `recover`."""
+        self._failed: list[set[int]] = [set() for _ in range(MAX_STREAMS)]
+        self._unlisted_to = [0] * MAX_STREAMS
+        """The latest failed command for which that had no room."""
         self.with_messages: set[int] = set()
         """The streams on which some worker has ever begun a `send` or a `recv`."""
 
@@ -44,9 +46,16 @@ class Refusals:
             times_s[command] = rank, failure.ripe_at_s
 
     def note_revocation(self, stream: int, command: int) -> None:
-        if not self.is_revoked(stream) or command < self.first_failure[stream]:
-            self.first_failure[stream] = command
+        if len(failed := self._failed[stream]) >= _KEPT_FAILURES:
+            self._unlisted_to[stream] = self.latest_failure[stream]
+            failed.clear()
+        failed.add(command)
         self.latest_failure[stream] = max(self.latest_failure[stream], command)
+
+    def failed_commands(self, stream: int, up_to: int) -> tuple[range, list[int]]:
+        """Since `recover`: those that may have, and those that did."""
+        unlisted = range(self.recovered_in[stream] + 1, min(self._unlisted_to[stream], up_to) + 1)
+        return unlisted, [each for each in self._failed[stream] if each <= up_to]
 
     def since_s(self, stream: int) -> float:
         """Since when some rank has had too many. It needs no lock."""
@@ -62,7 +71,7 @@ class Refusals:
 
     def note_recovery(self, stream: int, recovered_in: int) -> None:
         self.recovered_in[stream] = max(self.recovered_in[stream], recovered_in)
-        self.first_failure[stream] = max(self.first_failure[stream], recovered_in + 1)
+        self._failed[stream] = {each for each in self._failed[stream] if each > recovered_in}
         self.times_s[stream] = {each: at for each, at in self.times_s[stream].items() if each > recovered_in}
 
 
