@@ -12,3 +12,6 @@ In format 2 a holder is entered from every global that leads to it.
 **Cost.** With no source file, a class of 0.7.0 that shares a marker with its value stays apart from the program's, as in 0.7.0. A search takes longer if many globals share large data.
 
 **Test.** `test_a_marker_of_format_1_is_never_taken_for_another` and `test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold`.
+
+**Open.** A marker that is only a default, or is in a container, has no such name, so its class stays the stored one. Naming it would mean comparing two pickles' structures, and both guesses so far gave wrong answers.
+`test_a_class_of_format_1_whose_marker_has_no_name_gets_the_next_runs_class` is expected to fail.

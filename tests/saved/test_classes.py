@@ -373,3 +373,11 @@ def test_the_search_for_a_marker_passes_over_a_scripts_data(monkeypatch):
     found = routes.routes_to({id(marker): (uid := os.urandom(12))}, {"script": script})
     assert found == [(uid, ("script", "settings", "tokens", 0, 0, "pad"))]
     assert len(entered) < 100
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the stored definition does not name the marker"
+)
+def test_a_class_of_format_1_whose_marker_has_no_name_gets_the_next_runs_class(host):
+    definition = "class Thing(typing.NamedTuple):\n x: int\n limit: object = object()"
+    assert restored_from_format_1(host, definition) == ["1", "True"]

@@ -17,7 +17,7 @@ from typing import Any, Generic, TypeAlias, TypeVar
 import msgspec
 
 from oarlock._io import takeover
-from oarlock._io.addresses import LOOKUP_S, begin_connecting, connect, join_address, resolve, split_address
+from oarlock._io.addresses import begin_connecting, connect, join_address, resolve, split_address
 from oarlock._io.byte_stream import ByteStream, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
@@ -119,6 +119,7 @@ def dial_from(
     on_done: Callable[[tuple[ByteStream, Answer] | OarlockError], object],
     *,
     meets_owner: bool = True,
+    lookup_s: float = SILENCE_S,
 ) -> None:
     """`dial` for a loop. Only a name takes a thread, as its lookup does anyway.
 
@@ -133,7 +134,7 @@ def dial_from(
             connected.append(as_error(error))
 
     def connect_by_name() -> socket.socket:
-        resolve(*split_address(address), deadline(LOOKUP_S, "finding its address"))  # Its answer is kept.
+        resolve(*split_address(address), deadline(lookup_s, "finding its address"))  # Its answer is kept.
         return connect(address, deadline(SILENCE_S, "connecting"))
 
     def connect_on_a_thread() -> None:
@@ -238,7 +239,16 @@ class Caller:
 class Callers(Generic[_T]):
     """At most one `Caller` for each address, so requests reach a host in the order in which they are made."""
 
-    def __init__(self, loop: Loop, route: str, decoder: msgspec.msgpack.Decoder[_T], adapt: _Adapt) -> None:
+    def __init__(
+        self,
+        loop: Loop,
+        route: str,
+        decoder: msgspec.msgpack.Decoder[_T],
+        adapt: _Adapt,
+        lookup_s: float = SILENCE_S,
+    ) -> None:
+        """Whoever will ask again needs no long `lookup_s`, since a late answer is kept."""
+        self._lookup_s = lookup_s
         self._loop, self._hello, self._decoder, self._adapt = loop, Hello(route), decoder, adapt
         self._callers: dict[tuple[str, bytes], Caller] = {}
         self._failures: dict[str, tuple[float, OarlockError]] = {}
@@ -258,7 +268,14 @@ class Callers(Generic[_T]):
             caller = self._callers[key] = Caller(
                 self._loop, self._decoder, self._adapt, partial(self._forget, key)
             )
-            dial_from(self._loop, address, secret, self._hello, partial(self._begin, caller, address))
+            dial_from(
+                self._loop,
+                address,
+                secret,
+                self._hello,
+                partial(self._begin, caller, address),
+                lookup_s=self._lookup_s,
+            )
         caller.ask(request, on_answer)
         return caller
 

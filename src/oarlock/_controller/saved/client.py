@@ -17,6 +17,7 @@ from collections.abc import Callable
 from oarlock._controller.commands.futures import CallbackThread
 from oarlock._controller.program_exit import AtExit
 from oarlock._controller.saved.sweep import Sweeps
+from oarlock._io.addresses import LOOKUP_S
 from oarlock._io.callers import SILENCE_S, Callers
 from oarlock._io.loop import Loop
 from oarlock._os.limits import naming_limits
@@ -30,7 +31,7 @@ from oarlock._protocol.timing import PING_S
 class HoldsClient:
     def __init__(self) -> None:
         self.loop, self._pid = Loop(), os.getpid()
-        self.hosts = Callers[Held](self.loop, ROUTE, HELD, translate)
+        self.hosts = Callers[Held](self.loop, ROUTE, HELD, translate, LOOKUP_S)
         self.sweeps = Sweeps(self.loop, self.hosts, self.soon)
         self.callbacks = CallbackThread()
         self.unfinished: set[object] = set()
