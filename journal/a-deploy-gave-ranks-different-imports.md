@@ -15,6 +15,7 @@ It also refused during `preload`, which has its own check and tries the start ag
 Comparing the files of `site-packages` would cost thousands of round trips. So a worker notes the installers' `RECORD` files as it starts, and refuses the files of a package whose record has been replaced, even if no rank has imported it yet.
 The files' own times would not do: uv and conda link them from a cache, so making another environment changes those.
 An independent check of this fix, run by a model, found that a package could be both installed and upgraded during a generation. The first record of a new package that a rank imports is now kept in the store.
+It also imported a package while pip was still unpacking it, and had written no record. While a record is missing, new files that no record lists are now refused. A first try passed its test, and failed with real pip, which only renames the old record.
 
 **Still open.** Files in Python's own folders that change with no such record are not compared, nor is one that `spec_from_file_location` loads, which asks no finder. Nor are two hosts' files that are both new, or anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
 such as new weights, so no fix is known for those. `py_modules` covers both for the program's own packages.

@@ -7,6 +7,7 @@
 **Cause.** [An overtaken call](a-request-in-flight-undid-a-change.md) dropped what it had pushed, and was pickled whole again, only to compare its variables.
 
 **Fix.** A captured call remembers the classes that it names. Where a swap overtakes it, only those are captured again, and the call goes on if they are the same. One whose variables change during four pushes in a row is refused.
+An independent check of this fix, run by a model, found that a call which reused an earlier pickle remembered no classes, and so was always refused. Those remember them too.
 
 **Cost.** A blocking call pushes twice if it is overtaken, since its first attempt keeps no digest.
 

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 import oarlock
+from tests.codec.scripts import run
 
 
 def scaler():
@@ -175,6 +176,26 @@ def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth, 
         assert session.call(lambda model: model.apply(1), model).gather() == [new] * 2
 
     with oarlock.Session(2, depth=depth) as session:
+        asyncio.run(main(session))
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+def test_an_aio_call_that_a_swap_overtakes_may_repeat_a_blocking_one(depth):
+    cls = run("factor = [1]\nclass Scaler:\n def apply(self, x): return factor * x")["Scaler"]
+
+    async def main(session):
+        async with session.aio.exclusive():
+            request = asyncio.create_task(
+                session.aio.call(cls.apply, model, 1), context=contextvars.Context()
+            )
+            await asyncio.sleep(0)
+            await session.aio.send(cls)
+        assert (await request).get() == [1]
+
+    with oarlock.Session(1, depth=depth) as session:
+        model = session.call(cls)
+        for _ in range(100):
+            session.send(cls.apply, model, 1)
         asyncio.run(main(session))
 
 

@@ -1,7 +1,6 @@
 """Files that change under a running generation."""
 
 import importlib.util
-import shutil
 import sys
 import sysconfig
 from pathlib import Path
@@ -92,22 +91,24 @@ def test_a_command_may_return_a_modules_spec(current):
 
 @pytest.fixture
 def install(tmp_path, monkeypatch):
-    """Puts a package into a `site-packages`, as pip does."""
+    """Puts a package into a `site-packages`, as pip does. With no version, it stops before the records."""
     monkeypatch.setenv("PYTHONUSERBASE", str(tmp_path))
     (folder := Path(sysconfig.get_path("purelib", "posix_user", {"userbase": tmp_path}))).mkdir(parents=True)
     monkeypatch.syspath_prepend(folder)
 
     def install(name, version, scale):
         for old in folder.glob(f"{name}-*"):
-            shutil.rmtree(old)
+            old.rename(folder / f"~{old.name[1:]}")
         (folder / f"{name}.py").write_text(f"SCALE = {scale}\n")
+        if not version:
+            return
         (records := folder / f"{name}-{version}.dist-info").mkdir()
         (records / "RECORD").write_text(f"{name}.py,sha256={scale},\r\n")
 
     return install
 
 
-@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("version", ["1.0", "2.0", None])
 def test_a_rank_does_not_import_a_package_that_was_installed_anew(install, version):
     install("layer", "1.0", 1)
     with oarlock.Session(2) as session:

@@ -71,7 +71,6 @@ class Encoder:
         tables = known_names, self._sent.bare, BY_VALUE_MODULES
         self.positional = functools.partial(marshal_positional, *tables, inline_bytes - _HEAD_BYTES)
         """Takes the rest of the arguments of `marshal_positional`."""
-        self._finish_start = functools.partial(self._with_remainder, always=True)
         self._idle: list[CallPickler] = []
 
     def encode(
@@ -147,6 +146,11 @@ class Encoder:
         if called and (called.differences(brought.marks) or not brought.remainder):
             return False
         return self._known.has(brought)
+
+    def _finish_start(self, pickler: CallPickler, brought: Brought) -> Brought:
+        """Any later call may reuse it."""
+        sources = pickler.sources(), frozenset(range(self._size)), False
+        return self._with_remainder(pickler, brought._replace(sources=sources), always=True)
 
     def _with_remainder(self, pickler: CallPickler, brought: Brought, always: bool = False) -> Brought:
         """Later commands must see the same variables, whether or not this one is withdrawn.

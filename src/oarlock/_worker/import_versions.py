@@ -77,12 +77,15 @@ class ImportVersions:
     def _refuse_if_upgraded(self, name: str, path: Sequence[str] | None) -> None:
         """Not with `ImportError`, which libraries take to mean that an optional package is missing."""
         top = name.partition(".")[0]
-        if top != "oarlock" and top not in sys.stdlib_module_names and (files := self._upgrades.files()):
-            spec = PathFinder.find_spec(name, path)
-            if spec and spec.origin in files and self._is_second(files[spec.origin]):
+        if top == "oarlock" or top in sys.stdlib_module_names:
+            return
+        files, removed = self._upgrades.files(), self._upgrades.removed
+        if (files or removed) and (spec := PathFinder.find_spec(name, path)) and (file := spec.origin):
+            records = files.get(file)
+            if self._is_second(records) if records else removed and self._upgrades.may_be_unpacking(file):
                 raise Refused(
-                    f"{name_of(files[spec.origin])} has been installed anew during this session, and ranks "
-                    f"may have imported the earlier {name}. Call restart() to give all ranks the new one"
+                    f"{name_of(records or removed[0])} has been installed anew during this session, and "
+                    f"ranks may have imported the earlier {name}. Call restart() to give them all the new one"
                 )
 
     def _is_second(self, records: str) -> bool:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import csv
+import fnmatch
 import os
 from collections.abc import Iterable
 
@@ -14,6 +15,9 @@ class Upgrades:
     def __init__(self, folders: Iterable[str]) -> None:
         self._folders = list(folders)
         self._seen, self._first, self._files = self._times(), self._records(), dict[str, str]()
+        self._began_ns = max([0, *self._seen, *self._first.values()])
+        self.removed: list[str] = []
+        """The records of packages that have none now. An upgrade begins by removing them."""
 
     def _times(self) -> list[int]:
         return [_modified_ns(each) for each in self._folders]
@@ -22,7 +26,8 @@ class Upgrades:
         found = dict[str, int]()
         for folder in self._folders:
             with contextlib.suppress(OSError):
-                paths = [f"{folder}/{each}" for each in os.listdir(folder) if each.endswith(".dist-info")]
+                # pip sets old records aside under a name that begins with a tilde.
+                paths = [f"{folder}/{each}" for each in fnmatch.filter(os.listdir(folder), "[!~]*.dist-info")]
                 found |= {each: _modified_ns(f"{each}/RECORD") for each in paths}
         return found
 
@@ -33,9 +38,18 @@ class Upgrades:
             changed = {path: at_ns for path, at_ns in records.items() if at_ns != self._first.get(path)}
             for path in changed:
                 files |= dict.fromkeys(_listed_in(path), path)
+            whole = {name_of(path) for path, at_ns in records.items() if at_ns}
+            self.removed = [
+                path for path, at_ns in self._first.items() if at_ns and name_of(path) not in whole
+            ]
             # An installer writes its record last.
             self._files, self._seen = files, times if all(changed.values()) else []
         return self._files
+
+    def may_be_unpacking(self, file: str) -> bool:
+        with contextlib.suppress(OSError):
+            return file.startswith((*self._folders,)) and os.stat(file).st_ctime_ns > self._began_ns
+        return False
 
     def had(self, package: str) -> bool:
         return package in map(name_of, self._first)
