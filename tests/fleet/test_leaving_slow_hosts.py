@@ -174,3 +174,13 @@ def test_a_move_sets_nothing_up_on_other_agents_of_a_starved_machine(slow, tmp_p
             slow[hosts_of(sessions[0])[0]] = "cpu"
             assert hosts_of(until(lambda: sessions[1:], 60)[0]) == [sound.host] * 2
             until(lambda: sessions[0].ending, 60)
+
+
+def test_a_move_whose_standby_is_on_the_starved_machine_is_called_off(slow):
+    slow["a"] = "cpu"
+    decider, replica, standby = moves.Moves(), stand_in("a", "b"), stand_in("c", "d")
+    standby.session.members[0] = Node("c", "192.0.2.1:1", 0, 1, machine=hash("a"))
+    decider.review([replica], [], False, 0)
+    assert replica.move and not decider.should_switch(replica, standby)
+    decider.review([replica], [standby], True, moves.CALL_OFF_S + 1)
+    assert not replica.move

@@ -296,6 +296,15 @@ def test_an_update_may_leave_tasks_that_issue_nothing_or_that_it_has_cancelled()
         assert ask(supervisor) == 1
 
 
+def test_a_coroutine_that_an_async_update_returns_is_run_too():
+    async def fn(model):
+        return model.session.aio.send(dict.update, model.weights, value=1)
+
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.update(fn)
+        assert ask(supervisor) == 1
+
+
 def test_an_update_that_yields_is_refused():
     with oarlock.Supervisor(Model, 1) as supervisor, pytest.raises(TypeError, match="yield"):
         supervisor.update(lambda model: (yield model.load(1)))
@@ -431,9 +440,10 @@ def test_an_update_that_gives_way_behind_a_long_command_still_succeeds(take, tmp
         with supervisor.use(timeout_s=20) as model:
             until(lambda: roster.paused, 60)
             assert model.answer() == 0
-        (tmp_path / "go").touch()
+            supervisor._scheduler.updater._call[1]._block_limit_s = 60  # It runs from the command's end.
+            (tmp_path / "go").touch()
+            assert long.get() == "finished" and model.answer() == 0
         updating.result()
-        assert long.get() == "finished"
         assert serving(supervisor) is model and ask(supervisor) == 1
 
 

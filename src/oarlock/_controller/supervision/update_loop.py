@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import inspect
 import sys
 import traceback
 import weakref
@@ -64,7 +65,9 @@ def run_coroutine(
     """As `asyncio.run`, which cancels the tasks that are left, and only logs errors that nobody has read."""
     loop = _Loop(on_task_error)
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
-        runner.run(coroutine)
+        returned: object = coroutine
+        while inspect.iscoroutine(returned):
+            returned = runner.run(returned)
         if any(
             _is_issuing(waiting_frames(each)) for each in asyncio.all_tasks(loop) if not each.cancelling()
         ):
