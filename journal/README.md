@@ -781,6 +781,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Strings of no width arrived as garbage](strings-of-no-width.md) | `np.empty` widens `S0` to `S1`. |
 | [Views of one buffer arrived apart](views-arrived-apart.md) | The pickler gave each array a body of its own. |
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) | Nothing measurable for `serve`, and more for steps, messages and many views. |
+| [Opening the first depth failed other threads' calls](a-first-depth-failed-other-threads-calls.md) | Streams got their lines one at a time. |
 | [A class changed between two passes over a call](a-class-changed-between-two-passes.md) | Ranks got different values of a constant. |
 | [Kept compiled code cannot `vmap` over a changed global](vmap-of-a-changed-global.md) | Open: a cost of seeing each call's globals. |
 | [A reloaded module's lambda brought new constants to old code](a-reloaded-lambda-met-old-code.md) | Edits were looked for only as a session started. |

@@ -1,11 +1,13 @@
 """With a depth, a dropped ref keeps its place among the commands that wait."""
 
 import gc
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller.commands import queue
 from oarlock._protocol import commands
 from tests.support.processes import until
 
@@ -105,3 +107,23 @@ def test_refs_are_finalized_in_the_order_in_which_they_were_dropped(session, gat
         refs[number] = None
     gate.open()
     assert stream.call(list, log).gather() == [order] * 2
+
+
+def test_refs_may_pass_between_streams_while_the_first_depth_opens(session, monkeypatch):
+    other, make_gate, used = session.stream(), queue.Gate, []
+
+    def use():
+        refs.clear()
+        return other.call(abs, session.call(int, -1)).get()
+
+    def make_late(made_for, admission):
+        if made_for.index == 1:
+            used.append(pool.submit(use))
+            wait(used, 0.5)
+        return make_gate(made_for, admission)
+
+    other.send(id, *(refs := [session.call(int)]))
+    monkeypatch.setattr(queue, "Gate", make_late)
+    with ThreadPoolExecutor(1) as pool:
+        session.stream(depth=1)
+    assert used[0].result() == 1

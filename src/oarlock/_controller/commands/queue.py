@@ -129,9 +129,15 @@ class Streams:
         """From now on every stream has a line, since any may need the result of a waiting command."""
         admission = self.fetches.admission or Admission(self.generation, self.exclusive)
         self.fetches.admission, self.shared.known.called = admission, self.shared.known.called or Known()
+        admission.line_of(len(self.queues) - 1)
         for queue in self.queues:
             queue.gate = queue.gate or Gate(queue, admission)
         return admission
+
+    def await_gates(self) -> None:
+        """While another thread opens the first depth, a ref may have an alias that only a gate can name."""
+        with self._opening:
+            pass
 
     def has_waiting_commands(self) -> bool:
         return any(queue.gate.line.commands for queue in self.queues if queue.gate)
@@ -326,7 +332,9 @@ class CommandQueue:
         return captured.encoded
 
     def send_place(self) -> None:
-        """Has the workers follow any change of the controller's directory or `sys.path`."""
+        """Before any call. Has the workers follow a change of the controller's directory or `sys.path`."""
+        if self.fetches.admission and not self.gate:
+            self.streams.await_gates()
         if not self.place.is_current() and not from_line.get():
             self.place.catch_up(self._issue_place, partial(self.streams.shared.others_are_busy, self.index))
 
