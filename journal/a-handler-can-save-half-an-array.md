@@ -11,7 +11,7 @@ Handlers for SIGCHLD, which every `DataLoader` installs, for SIGWINCH and for pr
 
 **A wrong turn.** An earlier prototype of this was dropped, because weights that come in two calls are still half new after the second fails. But a handler can run between those calls with no fault at all. It now sees only states that the program itself passes through.
 
-**A mistake in the fix.** An `irecv` at first took its copy when it was posted. An independent check, run by a model, showed that one which got no byte then undid 100 later steps. It now reads into new memory, and copies only a whole value.
+**A mistake in the fix.** An `irecv` at first took its copy when it was posted. An independent check, run by a model, showed that one which got no byte then undid 100 later steps. So did a `recv` that waited while another stream trained. Each now reads into new memory, and copies only a whole value.
 
 **Not chosen.** Dropping the handler after a failure would lose the saves that are right, such as of weights while gradients were being summed.
 

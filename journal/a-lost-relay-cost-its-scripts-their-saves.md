@@ -13,3 +13,5 @@ The command asks the agent of each host that it has not heard from, and restarts
 **Cost.** Two descriptors for each script. After a silent host, a restart comes a second later, and after a frozen relay about five. Output after the loss is discarded.
 
 **Test.** `test_scripts_have_time_to_save_after_the_loss_of_their_relay`.
+
+**A dead agent.** An independent check of this fix, run by a model, found that the template still killed scripts 10 s after their agent's death. It now waits for them there too: `test_scripts_have_over_ten_seconds_after_their_agents_death`.

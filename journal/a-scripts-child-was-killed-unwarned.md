@@ -11,7 +11,7 @@ From outside, a rank that has set a flag and waits for `xz` looks just like one 
 So no program gets a signal more than a second before the kill that it got before. A plain fork gets none: it has its parent's handler and an old copy of the weights, and would write them over the parent's save.
 
 **Mistakes in that fix.** An independent check of it, run by a model, found that a spawned pool's worker, which imports the script again, saved its initial state over the rank's. The children of `multiprocessing` and loky now get no signal either.
-And a second Ctrl-C waited out the added 30 s.
+It also found that ranks which answered a fault's SIGTERM with status 0 passed for a successful job, so their trainers got nothing. And a second Ctrl-C waited out the added 30 s.
 
 **Cost.** A stop may take 59 s. A leftover program that catches SIGTERM and goes on delays a restart by 30 s. A job that succeeds waits for nothing.
 

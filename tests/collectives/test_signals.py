@@ -102,3 +102,20 @@ FILLS = {
 @pytest.mark.parametrize("name", FILLS)
 def test_a_handler_saves_no_array_that_a_failed_collective_left_half_written(tmp_path, name):
     assert kinds_seen_after_a_cut(tmp_path, FILLS[name]) == "1"
+
+
+def test_a_failed_recv_undoes_nothing_that_was_written_while_it_waited(gate, tmp_path):
+    def step():
+        if oarlock.rank():
+            oarlock.send(np.ones(2), 0)
+            gate.wait()
+            os._exit(1)
+        signal.signal(signal.SIGUSR1, lambda *_: (tmp_path / "saved").write_text(str(x)))
+        x = np.zeros(4)[::2]
+        assert oarlock.recv(1, out=x) is x
+        signal_once_waiting([], lambda: (np.add(x, 6, out=x), gate.open()))
+        oarlock.recv(1, out=x)
+
+    with oarlock.Session(2) as session, pytest.raises(oarlock.WorkerLost):
+        session.call(step).gather()
+    assert (tmp_path / "saved").read_text() == "[7. 7.]"

@@ -221,6 +221,39 @@ def test_a_second_ctrl_c_waits_for_no_trainer(tmp_path):
     assert saves(tmp_path, source, interrupt_twice) == []
 
 
+def test_trainers_save_after_a_fault_at_which_their_ranks_exit_with_0(tmp_path):
+    def kill_store(command):
+        os.kill(named(command.pid, "oarlock-store"), signal.SIGKILL)
+
+    source = with_trainer("signal.signal(signal.SIGTERM, lambda *_: os._exit(0))")
+    assert saves(tmp_path, source, kill_store) == ["saved0", "saved1"]
+
+
+def test_scripts_have_over_ten_seconds_after_their_agents_death(tmp_path):
+    source = AWAIT_STOP + "        time.sleep(9)" + SAVE_SLOWLY
+    with agent("--slots", "2") as host:
+        assert saves(tmp_path, source, lambda _: host.kill(), "--hosts", host.host) == ["saved0", "saved1"]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: only Python notes that a signal came")
+def test_a_whole_jobs_sigterm_comes_once_to_a_script_in_a_native_call(tmp_path):
+    source = """
+        import ctypes
+        reader, writer = os.pipe2(os.O_NONBLOCK)
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        signal.set_wakeup_fd(writer)
+        ctypes.CDLL(None).system(b"trap '' TERM; touch ready$RANK; sleep 4")
+        note(f"saved {len(os.read(reader, 9))} ")
+    """
+
+    def stop_all(command):
+        for name in "relay", "rank0", "rank1":
+            os.kill(named(command.pid, f"oarlock-{name}"), signal.SIGTERM)
+        command.terminate()
+
+    assert saves(tmp_path, source, stop_all) == ["saved 1 0", "saved 1 1"]
+
+
 def test_a_script_may_wrap_its_output_anew(tmp_path):
     source = """
         import io

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from oarlock._collectives.buffers import contiguous, writable
+from oarlock._collectives.buffers import contiguous, deliver, new_array, to_overwrite, writable
 from oarlock._collectives.context import current_health
 from oarlock.errors import SessionEnded
 
@@ -34,13 +34,17 @@ def run_with_spares(run: Callable[[], _T], arrays: list[np.ndarray]) -> _T:
             _under_way.discard(writing)
 
 
-def sparing_out(operation: Callable[..., _T]) -> Callable[..., _T]:
+def sparing_out(operation: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(operation)
-    def call(*args: Any, **named: Any) -> _T:
+    def call(*args: Any, **named: Any) -> Any:
         try:
             arrays = [writable(named["out"])]
         except (TypeError, ValueError):  # The operation says what is wrong with it, if it uses it.
             arrays = []
+        if arrays and operation.__name__ == "recv":  # It may wait for so long that a spare would be stale.
+            array = to_overwrite(named["out"])
+            whole = operation(*args, **named | {"out": new_array(array.shape, array.dtype)})
+            return deliver(whole, named["out"], current_health().moved)
         return run_with_spares(lambda: operation(*args, **named), arrays)
 
     return call

@@ -69,7 +69,7 @@ class ScriptSignals:
     def warn_programs(self) -> None:
         """Once the ranks have gone, or their time is up. What a successful job leaves behind gets no time."""
         is_unfinished = any(0 < self._stage(rank) < ScriptStage.GONE for rank in self._table.node.ranks)
-        if self._programs or not (is_unfinished or self._table.head[STOP_REQUESTED]):
+        if self._programs or not (is_unfinished or self._told or self._table.head[STOP_REQUESTED]):
             return
         self._programs = _programs_that_catch(os.getpid(), self._number)
         for pid in self._programs:

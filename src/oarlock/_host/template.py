@@ -81,6 +81,8 @@ class Template:
         self._groups: dict[int, int] = {}
         """By the mark of each generation that it guards: the relay's process group, once known."""
         self._module_folders: dict[int, Path | None] = {}
+        self._heard: dict[int, bytes] = {}
+        """What each relay has written: its own pid, and later those of any scripts."""
         self._has_agent = True
 
     def run(self) -> NoReturn:
@@ -100,8 +102,9 @@ class Template:
         except ChannelError:
             self._has_agent = False
             self._loop.on_readable(self._agent.fd, None)
-            # A relay that has lost its agent ends its generation, so one that is still there then is frozen.
-            return self._loop.after(ORPHAN_S if self._groups else 0, lambda: self._sweep(*self._groups))
+            # A relay that has lost its agent ends its generation, so one that is still there then is frozen,
+            # or is waiting for its scripts.
+            return self._loop.after(ORPHAN_S if self._groups else 0, self._sweep_all)
         if not message:
             return
         request, fds = message[0].route, message[1]
@@ -146,8 +149,7 @@ class Template:
         # Only the relay keeps the writing end, so the reading end hangs up when the relay has gone.
         watched, held = os.pipe()
         self._groups[order.mark], self._module_folders[order.mark] = 0, order.module_folder
-        heard = bytearray()
-        self._loop.on_readable(watched, lambda: self._hear_relay(watched, order.mark, heard))
+        self._loop.on_readable(watched, lambda: self._hear_relay(watched, order.mark))
         kept = [*fds, held]
         try:
             helper = processes.fork("oarlock-forker", kept, fork_relay)
@@ -194,23 +196,32 @@ class Template:
             module_archive.remove(order.module_folder)
             os.killpg(0, signal.SIGKILL)
 
-    def _hear_relay(self, watched: int, mark: int, heard: bytearray) -> None:
-        """It writes its own pid, and later those of any scripts."""
+    def _hear_relay(self, watched: int, mark: int) -> None:
         if data := os.read(watched, 4096):
-            heard += data
+            heard = self._heard[mark] = self._heard.get(mark, b"") + data
             self._groups[mark] = int(heard.split()[0])
             return
         self._loop.on_readable(watched, None)
         os.close(watched)
-        containment.after_orphans(
-            self._loop, mark, list(map(int, heard.split()[1:])), lambda: self._sweep(mark)
-        )
+        self._sweep_later(mark)
+
+    def _script_pids(self, mark: int) -> list[int]:
+        return list(map(int, self._heard.get(mark, b"").split()[1:]))
+
+    def _sweep_later(self, mark: int) -> None:
+        containment.after_orphans(self._loop, mark, self._script_pids(mark), lambda: self._sweep(mark))
+
+    def _sweep_all(self) -> None:
+        self._sweep(*[mark for mark in self._groups if not self._script_pids(mark)])
+        for mark in self._groups:
+            self._sweep_later(mark)
 
     def _sweep(self, *marks: int) -> None:
         for mark in marks:
             # A living agent has done this already, and the number may since have gone to another group.
             if (group := self._groups.pop(mark, 0)) and not self._has_agent:
                 containment.signal_group(group, signal.SIGKILL)
+            self._heard.pop(mark, None)
             containment.kill_marked(mark)
             module_archive.remove(self._module_folders.pop(mark, None))
         if not self._has_agent and not self._groups:
