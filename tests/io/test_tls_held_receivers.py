@@ -14,6 +14,10 @@ from tests.support.processes import until
 pytestmark = pytest.mark.usefixtures("encrypted", "patient_placement")
 
 
+def import_this_module():
+    """That takes a crowded worker many seconds, which are no part of any hang."""
+
+
 def hold_until_sent(folder, seconds=30):
     """Returns whether that came in time."""
     wait = f"for i in $(seq {10 * seconds}); do [ -e sent ] && exit; sleep .1; done; exit 1"
@@ -40,6 +44,7 @@ def test_messages_before_and_after_the_link_opens_arrive_whole_and_in_order(tmp_
 
 def test_such_messages_keep_no_descriptors_in_the_relay(tmp_path):
     with rig.open_session(2, (1, 1)) as session:
+        session.call(import_this_module).gather()
         descriptors = f"/proc/{session.call(os.getppid).get(1)}/fd"
         streams = [session.stream() for _ in range(10)]
         was_in_time = session.on(1).call(hold_until_sent, tmp_path)
@@ -95,6 +100,7 @@ def exchange_after_a_hold(folder, exchange, seconds):
 @pytest.mark.parametrize("exchange", EXCHANGES)
 def test_a_first_exchange_reports_a_peer_that_hangs_with_its_gil(exchange, tmp_path):
     with rig.open_session(2, (1, 1), stall_timeout_s=3) as session:
+        session.call(import_this_module).gather()
         with pytest.raises(oarlock.WorkerStuck, match="holding the GIL") as caught:
             session.call(exchange_after_a_hold, tmp_path, exchange, 30).get(timeout_s=rig.PROMISE_S)
         assert caught.value.rank == 1
