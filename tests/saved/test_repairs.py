@@ -195,7 +195,7 @@ def test_status_shows_a_value_that_has_lost_every_copy_of_a_part(agents):
     with oarlock.Session(2, hosts=(hosts := agents.add(2))) as session:
         saved = save(session, 1, copies=1)
     agents.stop(hosts[0])
-    until(lambda: held(hosts[1]).broken_values == 1, PATIENCE_S)
+    until(lambda: held(hosts[1]).broken_values == 1, 8)
     assert "1 saved values lack a copy" in cli("status", "--hosts", hosts[1]).stdout
     with urllib.request.urlopen(f"http://{agents.pages[hosts[1]]}/metrics") as page:
         assert b"oarlock_saved_values_short 1" in page.read()
