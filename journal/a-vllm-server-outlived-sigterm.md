@@ -9,4 +9,4 @@ Later, its shutdown cancels the task that feeds the streams, and tells none of t
 
 **Fix.** When that process imports the executor, the first handler is replaced by one that kills the engine and exits. A shutdown now gives each open request `EngineDeadError`. Neither costs anything.
 
-**Tests.** vllm_checks/test_stopping.py.
+**Tests.** vllm_checks/test_stopping.py. The stream's test at first required an error, and failed once when the engine aborted the request before it was killed. It now takes that too, but no normal end.

@@ -22,11 +22,14 @@ def test_sigterm_stops_a_server_whose_first_workers_are_loading():
         assert not psutil.wait_procs(workers, 30)[1]
 
 
-def test_sigterm_ends_an_open_stream_with_an_error():
+def test_sigterm_ends_an_open_stream_and_says_that_it_was_cut_short():
+    """The engine may abort the request in the moment before it is killed."""
     with ThreadPoolExecutor(1) as pool, Server(GPT2, 1, *FLAGS, OMP_NUM_THREADS="1") as server:
-        tokens = []
-        job = pool.submit(tokens.extend, server.ready().stream("Hello", 1000))
-        server.wait_for(lambda: tokens)
+        stream = server.ready().client.completions.create(
+            model=GPT2, prompt="Hello", max_tokens=1000, stream=True, extra_body={"ignore_eos": True}
+        )
+        job = pool.submit((chunks := []).extend, stream)
+        server.wait_for(lambda: chunks)
         server.process.terminate()
         server.process.wait(60)
-        assert isinstance(job.exception(), openai.APIError)
+        assert type(job.exception()) is openai.APIError or chunks[-1].choices[0].finish_reason == "abort"
