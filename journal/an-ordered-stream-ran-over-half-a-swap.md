@@ -9,6 +9,9 @@
 **Fix.** A wait of all a stream's workers is one place on every rank. A command now follows it, at which each worker enters its own plain failures up to the awaited one. An error on all is thus alike everywhere.
 Those entries last until the controller has judged each failure.
 
+**A regression,** found by an independent check of this fix, run by a model: an error that the program had got while other ranks were still in its command refused the ordered stream, since it had yet to be judged.
+Getting it now clears those entries too. `test_an_error_that_was_got_while_other_ranks_still_worked_refuses_no_ordered_stream` shows it.
+
 **What stays open.** A command with no such order can still run over the mixture. If it was issued while the swap ran, it could mix versions even if the swap succeeded.
 If it was issued earlier, it makes the same calls as a long job beside a request that failed and was handled, and no word that the error was got could reach it. So refusing it would fail that job for every such request.
 A wait of only some workers orders nothing here either: the others would lack the entry, and an error on all would look like half a swap.

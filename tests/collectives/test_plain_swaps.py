@@ -295,3 +295,15 @@ def test_either_error_of_a_command_that_has_two_clears_it_on_another_stream(gate
         refused(stream.call(total))
         see(loaded)
         assert stream.call(total).get() == session.call(total).get() == 3
+
+
+@pytest.mark.parametrize("opens_later", [False, True])
+def test_an_error_that_was_got_while_other_ranks_still_worked_refuses_no_ordered_stream(gate, opens_later):
+    with quiet(2) as session:
+        stream = None if opens_later else session.stream()
+        session.on(0).send(gate.wait)
+        see(session.call(id, session.call(fail_on, [1])))
+        follow(session, stream := stream or session.stream(), "a result")
+        summed = stream.call(total)
+        gate.open()
+        assert summed.get() == 2

@@ -406,7 +406,7 @@ class Fetches:
         if failure.streams:  # A fold has none. Only some workers might still know the key that it shows.
             self._tell_workers([failure.raised.root, *failure.shared], Told.SEEN)
         with self._results.lock:
-            self._results.splits.review_seen(failure.shared)
+            self._results.splits.note_seen(failure)
         self._tell_of_ended_splits()
 
     def _tell_of_ended_splits(self) -> None:

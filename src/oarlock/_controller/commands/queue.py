@@ -117,7 +117,7 @@ class Streams:
                 self.exclusive.numberings += [queue.sequencer.numbering]
                 self.queues += [queue]
             with (results := self.generation.results).lock:
-                results.splits.add_stream(queue.index, queue.sequencer.splits)
+                results.splits.add_stream(queue.index, queue.sequencer.splits, queue.sequencer.told)
         return queue
 
     def limit_first(self, depth: int) -> None:

@@ -23,7 +23,7 @@ from typing import NamedTuple
 
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures, Fold
 from oarlock._health.ledger import reached
-from oarlock._protocol.commands import MAX_STREAMS, SPLIT, UNJUDGED, Told, key_of, split_key
+from oarlock._protocol.commands import MAX_STREAMS, SPLIT, UNJUDGED, Told, key_of, split_key, told_key
 
 
 class _Kind(NamedTuple):
@@ -49,20 +49,28 @@ class Splits:
         """By stream, the details and payloads of the commands that will tell it."""
         self.ended: set[tuple[int, Told]] = set()
         """The failures that streams must now be told to clear."""
+        self._doubted: dict[int, set[int]] = {}
+        """By root, the keys of those in doubt whose errors are unseen."""
+        self._roots: dict[int, int] = {}
+        self._seen_in_doubt: set[int] = set()
         self._followed = [0] * MAX_STREAMS
         """By stream, the latest command that another has waited for."""
         self._until_sweep = KEPT_ERRORS
 
-    def add_stream(self, stream: int, untold: dict[int, tuple[int, bytes]]) -> None:
+    def add_stream(self, stream: int, untold: dict[int, tuple[int, bytes]], told: set[int]) -> None:
         """Once that stream hears of every error that the program sees."""
-        self.review_seen()
+        self._review_seen()
         self._untold[stream] = untold
+        told.update([told_key(key, Told.JUDGED) for key in self._seen_in_doubt])
         for kind, splits in self._unseen.items():
             self._tell([stream], kind, splits[0])
 
     def hear(self, key: int, targets: int) -> None:
         """Hearing the same twice is harmless."""
         stream, command = split_key(key)
+        if failure := self._failures.by_key.get(key):
+            self._roots[key] = root = failure.raised.root
+            self._doubted.setdefault(root, set()).add(key)
         heapq.heappush(self.in_doubt.setdefault((stream, targets), []), command)
 
     def follow(
@@ -79,11 +87,26 @@ class Splits:
                 last = reached(done, targets)
                 while heap and heap[0] <= last:
                     self._judge(key := key_of(stream, heap[0]), targets)
+                    self._end_doubt(key)
                     if heap[0] <= self._followed[stream]:
                         self.ended.add((key, Told.JUDGED))
                     heapq.heappop(heap)
                 if not heap:
                     del self.in_doubt[stream, targets]
+
+    def _end_doubt(self, key: int) -> None:
+        self._seen_in_doubt.discard(key)
+        (keys := self._doubted.get(root := self._roots.pop(key, 0), set())).discard(key)
+        if not keys:
+            self._doubted.pop(root, None)
+
+    def note_seen(self, failure: Failure) -> None:
+        """The commands that it has failed need no judging, though other ranks may still be in them."""
+        keys = self._doubted.get(root := failure.raised.root, set()) | (self._roots.keys() & failure.shared)
+        self._seen_in_doubt |= keys
+        self.ended.update([(key, Told.JUDGED) for key in keys])
+        self._doubted.pop(root, None)
+        self._review_seen(failure.shared)
 
     def _judge(self, key: int, targets: int) -> None:
         failure, ranks = self._failures.by_key.get(key), self._failures.ranks.get(key, 0)
@@ -99,7 +122,7 @@ class Splits:
             if self._until_sweep <= 0:
                 self._sweep()
 
-    def review_seen(self, shared: Container[int] = ()) -> None:
+    def _review_seen(self, shared: Container[int] = ()) -> None:
         """After the program has got an error, which also clears the commands that it `shared` with another.
 
         The next of a kind is told first, so there is no gap.
