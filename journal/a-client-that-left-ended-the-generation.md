@@ -19,6 +19,9 @@ Counting a failure only against workers that got part of its step would miss a c
 **What stays open.** Healthy requests are refused until that `sync`. Their expected failures were first removed, which an independent check called weaker, so they are back.
 Outside a step the same failure makes the calls of a swap for each rank, so it still ends the generation at once, and fails an update.
 
+In two later runs of the random load, one with `sync` and one without, 5 of the 24 sessions with no broken `exclusive` block ended, and none for a lost error. Each had stages that skip their `send` on purpose, and ended in a cycle between a `recv` and its sender's next collective.
+A skipped `send` followed by a sum gives that same report here and on 0.7.0.
+
 **Tests.** `tests/collectives/test_clients_that_leave.py`.
 
 **Cost.** A service that never calls `sync` is now refused for 5 s before its generation ends, where it ended at once.
