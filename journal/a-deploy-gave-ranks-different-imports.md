@@ -16,6 +16,7 @@ Comparing the files of `site-packages` would cost thousands of round trips. So a
 The files' own times would not do: uv and conda link them from a cache, so making another environment changes those.
 An independent check of this fix, run by a model, found that a package could be both installed and upgraded during a generation. The first record of a new package that a rank imports is now kept in the store.
 It also imported a package while pip was still unpacking it, and had written no record. While a record is missing, new files that no record lists are now refused. A first try passed its test, and failed with real pip, which only renames the old record.
+The next compared a file's time of change with the records' of modification, and so refused untouched files from an archive. And 3 of 13 repeats of a test showed that a worker could note the records after `Session()` had returned.
 
 **Still open.** Files in Python's own folders that change with no such record are not compared, nor is one that `spec_from_file_location` loads, which asks no finder. Nor are two hosts' files that are both new, or anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
 such as new weights, so no fix is known for those. `py_modules` covers both for the program's own packages.

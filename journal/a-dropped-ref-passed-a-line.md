@@ -13,6 +13,7 @@ Entries therefore hold a twin of the `Ref`. Making everything wait would have ke
 
 The first version let go of a result only at the waiting stream's next command, so `sync` could return before the free. Its test failed in 4 of 25 repeats.
 An independent check of the fix, run by a model, found that refs were finalized in reverse order, which lost what writers still held for their files. Python frees a list from its end. All drops now pass through one queue.
+Another check found that this ended the generation when two streams' refs waited for one line: each stream counted its own drops, so the heap had a tie.
 
 **Cost.** A `FREE` has a new kind of item. In a session with a depth, each `Ref` that a command or fetch uses costs the controller [a few microseconds](what-the-fixes-of-0.8-cost.md).
 

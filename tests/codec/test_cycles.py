@@ -44,6 +44,7 @@ def session():
         "lambda: first() / ''",
         "recursive(weights)",
         "awaited",
+        "lambda fn: recursive and fn(), lambda: weights[0]",
     ],
 )
 def test_a_dropped_value_that_a_helper_function_has_read_is_freed_at_once(session, call):

@@ -127,3 +127,14 @@ def test_refs_may_pass_between_streams_while_the_first_depth_opens(session, monk
     with ThreadPoolExecutor(1) as pool:
         session.stream(depth=1)
     assert used[0].result() == 1
+
+
+def test_a_waiting_call_may_use_dropped_refs_of_several_streams(session, gate):
+    other, narrow = session.stream(), session.stream(depth=1)
+    narrow.send(gate.wait)
+    try:
+        answer = narrow.call(max, session.call(int, 1), other.call(int, 2))
+        until(lambda: len(narrow._queue.gate.line.kept) == 2 or session.ending)
+    finally:
+        gate.open()
+    assert answer.get() == 2

@@ -1,6 +1,7 @@
 """Files that change under a running generation."""
 
 import importlib.util
+import os
 import sys
 import sysconfig
 from pathlib import Path
@@ -135,3 +136,13 @@ def test_ranks_do_not_import_two_versions_of_a_new_package(install):
         install("layer", "2.0", 100)
         with pytest.raises(oarlock.CommandError, match="layer has been installed anew"):
             session.call(scale).gather()
+
+
+def test_removing_a_package_refuses_no_other_that_came_from_an_archive(install, tmp_path):
+    install("other", "1.0", 1)
+    install("layer", "1.0", 100)
+    for each in sorted(tmp_path.rglob("*"), reverse=True):
+        os.utime(each, (1, 1))
+    with oarlock.Session(2) as session:
+        install("other", None, 1)
+        assert session.call(scale).gather() == [100, 100]

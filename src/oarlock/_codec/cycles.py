@@ -26,10 +26,6 @@ Filled = list[tuple["weakref.ref[FunctionType]", dict[str, Any]]]
 """Functions that have captured one of those, each with its globals."""
 
 
-def may_lead_back(values: Iterable[Any]) -> bool:
-    return not _FOLLOWED.isdisjoint(map(id, map(type, values)))
-
-
 def release(filled: Filled) -> None:
     """Empties `filled`."""
     found: dict[int, Any] = {id(namespace): namespace for _, namespace in filled}

@@ -218,7 +218,7 @@ def fill(function: FunctionType, captured: Captured) -> None:
         if EDITED in namespace:
             check_globals(namespace, values)
         namespace.update(values)
-        namespaces.note_filled(function, values, cells)
+        namespaces.note_filled(function)
     if cells:
         closure: Any = function.__closure__
         for index, value in enumerate(cells):

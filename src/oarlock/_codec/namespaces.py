@@ -15,7 +15,7 @@ from functools import lru_cache, partial
 from types import FrameType, FunctionType
 from typing import Any
 
-from oarlock._codec.cycles import Filled, may_lead_back
+from oarlock._codec.cycles import Filled
 from oarlock._codec.sent_modules import EDITED, check_globals
 from oarlock._compat.bytecode import variables_by_offset
 
@@ -110,8 +110,8 @@ def watch_for_cycles() -> None:
     _loading.is_watching = True
 
 
-def note_filled(function: FunctionType, values: dict[str, Any], cells: list[Any]) -> None:
-    if _loading.is_watching and _loading.filled is not None and may_lead_back([*values.values(), *cells]):
+def note_filled(function: FunctionType) -> None:
+    if _loading.is_watching and _loading.filled is not None:
         _loading.filled.append((weakref.ref(function), function.__globals__))
 
 

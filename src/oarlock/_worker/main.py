@@ -93,11 +93,12 @@ def run_worker(start: WorkerStart) -> NoReturn:
             )
             context.install(health, store, links, start.node_memory)
             registration.install()
+            versions = ImportVersions(store, start.rank, start.table.node.host)
             # Last, since everybody leaves it at once, and whatever follows delays the first command.
             join(store, Member(start.rank, start.table.node.host, os.getpid()), spec.size)
             health.words[JOINED] = 1
             if spec.size > 1:
-                ImportVersions(store, start.rank, start.table.node.host).install()
+                versions.install()
             streams.run()
         except ChannelError as error:
             health.fail(f"lost its link with the controller: {error}")

@@ -15,7 +15,7 @@ class Upgrades:
     def __init__(self, folders: Iterable[str]) -> None:
         self._folders = list(folders)
         self._seen, self._first, self._files = self._times(), self._records(), dict[str, str]()
-        self._began_ns = max([0, *self._seen, *self._first.values()])
+        self._began_ns = max(map(_changed_ns, [*self._folders, *(f"{each}/RECORD" for each in self._first)]))
         self.removed: list[str] = []
         """The records of packages that have none now. An upgrade begins by removing them."""
 
@@ -47,12 +47,16 @@ class Upgrades:
         return self._files
 
     def may_be_unpacking(self, file: str) -> bool:
-        with contextlib.suppress(OSError):
-            return file.startswith((*self._folders,)) and os.stat(file).st_ctime_ns > self._began_ns
-        return False
+        return file.startswith((*self._folders,)) and _changed_ns(file) > self._began_ns
 
     def had(self, package: str) -> bool:
         return package in map(name_of, self._first)
+
+
+def _changed_ns(path: str) -> int:
+    with contextlib.suppress(OSError):
+        return os.stat(path).st_ctime_ns
+    return 0
 
 
 def _modified_ns(path: str) -> int:

@@ -21,6 +21,9 @@ from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._native import call_when_freed
 
+_drops = count()
+"""One for all streams, since they share each line's heap."""
+
 
 class _Result:
     """Keeps one on the workers. Tokens hide it from the collector, so it must not lead to the session."""
@@ -42,7 +45,6 @@ class Frees:
         """From `Sequencer.freed`. A ref that had a twin has left its result there, with the twin's token."""
         self._unused: deque[weakref.ref[_Result]] = deque()
         """Those whose twins have gone too."""
-        self._drops = count()
         self._placed: set[int] = set()
         """The keys in `Sequencer.freed` that have had their wait."""
 
@@ -108,7 +110,7 @@ class Frees:
         lines, users = self._lines.all, {each.everyone.stream for each in self._users_of(result)}
         result.streams = {each for each in result.streams | users if lines[each].entries}
         for each in result.streams:
-            heapq.heappush(lines[each].kept, (self._lines.serial, next(self._drops), result))
+            heapq.heappush(lines[each].kept, (self._lines.serial, next(_drops), result))
 
     def _offer(self, result: _Result) -> None:
         if result.tokens and any(self._lines.all[each].kept for each in result.streams):
