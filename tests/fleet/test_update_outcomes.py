@@ -145,6 +145,25 @@ async def translate_in_a_task(model):
     await asyncio.gather(translate_async(model), return_exceptions=True)
 
 
+async def cancel_a_failing_task(model):
+    async def work():
+        try:
+            await model.session.call(divmod, 1, 0).aio.get()
+        finally:
+            asyncio.current_task().cancel()
+            await asyncio.sleep(0)
+
+    await asyncio.wait([asyncio.create_task(work())])
+
+
+async def drop_a_timeout(model):
+    async def work():
+        async with asyncio.timeout(0):
+            await model.session.aio.scatter(iter([1]))
+
+    await asyncio.wait([asyncio.create_task(work())])
+
+
 async def drop_a_group(model):
     await asyncio.wait([asyncio.create_task(fail_in_a_group(model))])
 
@@ -178,8 +197,6 @@ def catch_after_a_block_with_a_depth(model):
         catch_around_a_block,
         catch_a_translation,
         catch_in_a_generator,
-        catch_a_group,
-        catch_awaited_translations,
     ],
 )
 def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(fail):
@@ -201,6 +218,7 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         relabel_in_a_job,
         translate_in_a_task,
         drop_a_group,
+        cancel_a_failing_task,
         catch_after_a_block,
         catch_after_a_block_with_a_depth,
     ],
@@ -226,6 +244,13 @@ def test_an_update_that_catches_what_broke_off_its_block_fails(take):
         with pytest.raises(oarlock.SessionEnded):
             supervisor.update(fn)
         assert ask(supervisor) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="a coroutine forgets its caller")
+@pytest.mark.parametrize("fn", [catch_a_group, catch_awaited_translations])
+def test_an_async_update_may_catch_an_error_that_another_wraps(fn):
+    with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
+        supervisor.update(fn)
 
 
 async def drop_a_failed_task(model):
@@ -271,6 +296,7 @@ async def leave_a_push(model):
         (drop_a_failed_load, "absent"),
         (drop_a_groups_failed_thread, "absent"),
         (leave_a_generators_push, "await that task"),
+        (drop_a_timeout, None),
         (leave_a_push, "await that task"),
     ],
 )

@@ -7,10 +7,8 @@ function of the program that the error has reached, and that has then returned, 
 from __future__ import annotations
 
 import dis
-import inspect
-import threading
 import traceback
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from types import FrameType
 
 from oarlock._controller.commands.exclusive_and_busy import Block
@@ -56,14 +54,13 @@ class Catches:
         self.own_frames: list[FrameType | None] = []
         """Whatever these call is the update's, and no request's."""
         self.blocks: list[Block] = []
-        self.loops_thread: threading.Thread | None = None
         self.task_errors: list[BaseException] = []
-        self._got: dict[Failure, set[threading.Thread]] = {}
+        self._got: set[Failure] = set()
         self._errors: dict[Failure, list[BaseException]] = {}
 
     def note_seen(self, failure: Failure) -> None:
         if self._is_in_fn():
-            self._got.setdefault(failure, set()).add(threading.current_thread())
+            self._got.add(failure)
 
     def note_made(self, failure: Failure, error: BaseException) -> None:
         self._errors.setdefault(failure, []).append(error)
@@ -81,18 +78,7 @@ class Catches:
         return any(start < command and (has_depth or not end or command <= end[0]) for start, *end in spans)
 
     def is_caught(self, failure: Failure) -> bool:
-        return any(
-            self._is_caught(each, self._got.get(failure, ())) for each in self._errors.get(failure, ())
-        )
-
-    def _is_caught(self, error: BaseException, got_in: Collection[threading.Thread]) -> bool:
-        of_tasks = [each for each in self.task_errors if error in with_causes(each)]
-        if any(
-            got_in or frame in self.own_frames
-            for each in (error, *of_tasks)
-            for frame in _catchers_stack(each)
-        ):
-            return True
-        # A coroutine forgets its caller, but an error that none of those caught has ended a task.
-        is_in_a_task = any(each.f_code.co_flags & inspect.CO_COROUTINE for each in _last_stack(error))
-        return is_in_a_task and self.loops_thread in got_in and not of_tasks
+        own = self._errors.get(failure, [])
+        of_tasks = [each for each in self.task_errors if any(map(own.__contains__, with_causes(each)))]
+        frames = (frame for each in (*own, *of_tasks) for frame in _catchers_stack(each))
+        return any(failure in self._got or frame in self.own_frames for frame in frames)

@@ -75,5 +75,9 @@ def run_coroutine(
                 "the update returned before one of its tasks had issued a call: await that task"
             )
     for error in loop.unread_errors():
-        if own := next(filter(_is_oarlocks, with_causes(error)), None):
+        if own := next(
+            (each for each in with_causes(error) if isinstance(each, Exception) and _is_oarlocks(each)), None
+        ):
             raise own
+        if any(map(_is_oarlocks, with_causes(error))):  # Such as a timeout that cancelled a call.
+            raise error

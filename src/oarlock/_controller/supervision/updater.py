@@ -58,7 +58,6 @@ def apply(update: Update, session: Session, value: object) -> None:
         catches.own_frames.append(inspect.currentframe())
         if inspect.iscoroutine(returned := update.fn(value)):
             catches.own_frames.append(returned.cr_frame)
-            catches.loops_thread = threading.current_thread()
             run_coroutine(returned, catches.task_errors.append)
 
     # These stay if this raises, since the session is then ended.
