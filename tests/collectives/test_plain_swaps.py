@@ -9,6 +9,7 @@ import pytest
 import oarlock
 from oarlock._controller.commands import failures, splits
 from oarlock._health import ledger, pair_ledger
+from oarlock._worker import outcomes
 from tests.collectives.test_pipelines_and_swaps import pass_value, step, swap
 from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see, total
 from tests.support.processes import until
@@ -307,3 +308,31 @@ def test_an_error_that_was_got_while_other_ranks_still_worked_refuses_no_ordered
         summed = stream.call(total)
         gate.open()
         assert summed.get() == 2
+
+
+def test_a_backlog_of_results_that_cross_streams_has_each_failure_looked_at_once(gate):
+    def count_looks():
+        looks, reached = [], outcomes.reached
+        outcomes.reached = lambda *arguments: looks.append(1) or reached(*arguments)
+        return looks
+
+    with quiet(2) as session:
+        stream, looks = session.stream(), session.call(count_looks)
+        session.send(gate.wait)
+        for _ in range(50):
+            stream.send(id, session.call(fail_on, [0, 1]))
+        gate.open()
+        assert stream.call(len, looks).gather() == [50, 50]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the result's own stream is followed")
+def test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_nothing(gate):
+    with quiet(2) as session:
+        model, middle, last = session.put({"weight": 1}), session.stream(), session.stream()
+        session.send(gate.wait)
+        session.send(swap, model, 100, [1])
+        last.send(id, middle.call(id, session.call(int)))
+        summed = last.call(weights, model).fetch()
+        gate.open()
+        got = summed.exception(60) or summed.result()
+    assert got != 101

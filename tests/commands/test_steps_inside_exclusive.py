@@ -144,3 +144,29 @@ def test_a_plain_call_that_is_kept_out_refuses_no_recover():
                 raise TimeoutError
             session.recover()
         assert plain.result().get() == 7
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a race: the next step nearly always begins first")
+def test_a_swap_comes_right_after_a_step_that_has_outlasted_its_hold(monkeypatch):
+    def next_token():
+        with decode.step():
+            decode.send(int)
+
+    def swap():
+        with session.exclusive():
+            events.append("swap")
+
+    monkeypatch.setattr(exclusive_and_busy, "_FIRST_HOLD_S", 0.2)
+    events = []
+    with ThreadPoolExecutor(2) as pool, oarlock.Session(1) as session:
+        decode = session.stream()
+        with session.step():
+            session.send(int)
+            swapping = pool.submit(swap)
+            until(lambda: session._streams.exclusive.wanted_until_s)
+            pool.submit(next_token).result()
+        with session.step():
+            session.send(int)
+            events.append("step")
+        swapping.result()
+    assert events == ["swap", "step"]

@@ -16,7 +16,6 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, TypeAlias
 
@@ -80,8 +79,8 @@ class Ledger:
     def __init__(self, size: int, sibling: Ledger | None = None) -> None:
         self.never_left_out: set[int] = sibling.never_left_out if sibling else set(range(size))
         """The ranks that got every call, on all of this worker's streams, which share it."""
-        self.plain_failures: list[deque[tuple[int, int, int]]] = (
-            sibling.plain_failures if sibling else [deque(maxlen=KEPT_FAILURES) for _ in range(MAX_STREAMS)]
+        self.plain_failures: list[list[tuple[int, int, int]]] = (
+            sibling.plain_failures if sibling else [[] for _ in range(MAX_STREAMS)]
         )
         """Likewise shared: by stream, the keys, roots and targets of the latest, whether seen or not."""
         self.company = frozenset(range(size))

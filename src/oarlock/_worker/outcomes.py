@@ -7,12 +7,14 @@ command that needs it is one that cannot be loaded. Nor has a call that only rea
 from __future__ import annotations
 
 import marshal
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterable
 from functools import partial
+from operator import itemgetter
 
 from oarlock._codec.decoder import Stale
-from oarlock._health.ledger import Entry, mask_of, reached
+from oarlock._health.ledger import KEPT_FAILURES, Entry, mask_of, reached
 from oarlock._health.mismatch import missed_change
 from oarlock._health.stream_health import StreamHealth
 from oarlock._protocol import commands
@@ -23,7 +25,7 @@ from oarlock._worker.replies import Replier
 class Outcomes:
     def __init__(self, health: StreamHealth, replier: Replier) -> None:
         self._health, self._replier, self._everyone = health, replier, frozenset(range(health.size))
-        self._failed_in = 0
+        self._failed_in, self._followed_to = 0, [0] * commands.MAX_STREAMS
         health.on_refusal = self._blame
         health.on_message = partial(self._replier.tell, commands.HAS_MESSAGES, health.stream, b"")
         health.misses.add_stream(health.stream, health.words)
@@ -36,7 +38,9 @@ class Outcomes:
         key, targets = key_of(health.stream, health.command), mask_of(health.targets)
         health.ledger.add(key, raised.root, targets, is_plain=not health.step)
         if not health.step:
-            health.ledger.plain_failures[health.stream].append((key, raised.root, targets))
+            (failures := health.ledger.plain_failures[health.stream]).append((key, raised.root, targets))
+            if len(failures) > 2 * KEPT_FAILURES:  # Replaced, since other streams may be reading it.
+                health.ledger.plain_failures[health.stream] = failures[KEPT_FAILURES:]
             self._replier.tell(commands.PLAIN_FAILURE, key, marshal.dumps(targets))
         if is_load or health.block:
             miss = self._miss(
@@ -70,12 +74,14 @@ class Outcomes:
     def hear_unjudged(self, stream: int, last: int, done: list[int]) -> None:
         """The current command stands for this worker's failures among those of another stream."""
         ledger, key = self._health.ledger, key_of(self._health.stream, self._health.command)
-        if (failures := ledger.plain_failures[stream]) and failures[-1][0] > (
-            floor := key_of(stream, min(done))
-        ):
-            for origin, root, targets in failures.copy():
-                if floor < origin <= key_of(stream, last) and origin > key_of(stream, reached(done, targets)):
-                    ledger.add_unjudged(key, root, targets, origin)
+        failures, after = ledger.plain_failures[stream], max(min(done), self._followed_to[stream])
+        self._followed_to[stream] = max(after, last)
+        start, stop = (
+            bisect_right(failures, key_of(stream, each), key=itemgetter(0)) for each in (after, last)
+        )
+        for origin, root, targets in failures[start:stop]:
+            if origin > key_of(stream, reached(done, targets)):
+                ledger.add_unjudged(key, root, targets, origin)
 
     def note_targets(self, targets: frozenset[int]) -> None:
         """Of a call for only some ranks."""
