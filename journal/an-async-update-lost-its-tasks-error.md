@@ -9,6 +9,7 @@
 **Fix.** The update's loop notes its futures. An unread error that came from Oarlock fails the update, as does a task that is left inside a call which issues. A generator function is refused.
 
 A further check found three gaps, now closed: an error inside a group, one of a blocking call in `to_thread`, and a call inside an asynchronous generator. A coroutine that an `async fn` returns is now run too.
+That made `update` raise the `CancelledError` of a timeout, or of a gather that was left. A cancellation no longer counts as an error.
 
 **What was not done.** Failing for every task that is left would break an `fn` that starts a progress report, and waiting for them would hang it. So a task that is left anywhere else is cancelled, as Python documents.
 

@@ -156,6 +156,15 @@ async def cancel_a_failing_task(model):
     await asyncio.wait([asyncio.create_task(work())])
 
 
+async def catch_and_be_cancelled(model):
+    async def work():
+        with contextlib.suppress(oarlock.CommandError):
+            await model.session.call(divmod, 1, 0).aio.get()
+        raise asyncio.CancelledError
+
+    await asyncio.wait([asyncio.create_task(work())])
+
+
 async def drop_a_timeout(model):
     async def work():
         async with asyncio.timeout(0):
@@ -247,7 +256,7 @@ def test_an_update_that_catches_what_broke_off_its_block_fails(take):
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="a coroutine forgets its caller")
-@pytest.mark.parametrize("fn", [catch_a_group, catch_awaited_translations])
+@pytest.mark.parametrize("fn", [catch_a_group, catch_awaited_translations, catch_and_be_cancelled])
 def test_an_async_update_may_catch_an_error_that_another_wraps(fn):
     with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
         supervisor.update(fn)
@@ -325,6 +334,18 @@ def test_an_update_may_leave_tasks_that_issue_nothing_or_that_it_has_cancelled()
 def test_a_coroutine_that_an_async_update_returns_is_run_too():
     async def fn(model):
         return model.session.aio.send(dict.update, model.weights, value=1)
+
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.update(fn)
+        assert ask(supervisor) == 1
+
+
+def test_an_update_may_leave_a_gather_of_fetches(tmp_path):
+    async def fn(model):
+        model.load(1)
+        left = asyncio.gather(model.session.call(wait_for, tmp_path / "go").aio.get())
+        left.add_done_callback(lambda _: (tmp_path / "go").touch())
+        await asyncio.sleep(0)
 
     with oarlock.Supervisor(Model, 1) as supervisor:
         supervisor.update(fn)

@@ -56,7 +56,8 @@ class _Loop(asyncio.SelectorEventLoop):
 
     def unread_errors(self) -> list[BaseException]:
         kept = [each.exception() for each in self._futures if has_unread_error(each)]
-        return [*self._dropped_errors, *filter(None, kept)]
+        # A gather holds its child's cancellation as an error.
+        return [each for each in (*self._dropped_errors, *kept) if isinstance(each, Exception)]
 
 
 def run_coroutine(
