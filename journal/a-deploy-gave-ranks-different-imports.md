@@ -18,7 +18,8 @@ An independent check of this fix, run by a model, found that a package could be 
 It also imported a package while pip was still unpacking it, and had written no record. While a record is missing, new files that no record lists are now refused. A first try passed its test, and failed with real pip, which only renames the old record.
 The next compared a file's time of change with the records' of modification, and so refused untouched files from an archive. And 3 of 13 repeats of a test showed that a worker could note the records after `Session()` had returned.
 
-**Still open.** Files in Python's own folders that change with no such record are not compared, nor is one that `spec_from_file_location` loads, which asks no finder. Nor are two hosts' files that are both new, or anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
+**Still open.** A package that is missing in the middle of its upgrade looks like an optional one that was never there. One that is new in the generation has no first record to miss. Neither fix was tried.
+Files in Python's own folders that change with no such record are not compared, nor is one that `spec_from_file_location` loads, which asks no finder. Nor are two hosts' files that are both new, or anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
 such as new weights, so no fix is known for those. `py_modules` covers both for the program's own packages.
 
 **Cost.** Two store calls, and two keys, for each of the program's own modules that a worker imports. Two `stat`s for each of a library's.

@@ -336,3 +336,16 @@ def test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_
         gate.open()
         got = summed.exception(60) or summed.result()
     assert got != 101
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="only known failures are cleared")
+def test_an_error_that_was_got_clears_a_queued_dependent_for_other_streams(gate):
+    with oarlock.Session(2, on_error=id) as session:
+        stream, loaded = session.stream(), session.call(lambda: 1 / (oarlock.rank() - 1))
+        fetch = loaded.fetch(1)
+        session.send(gate.wait)
+        session.send(id, loaded)
+        assert fetch.exception()
+        answer = stream.call(lambda _: oarlock.allreduce(1).item(), session.call(int))
+        gate.open()
+        assert answer.get() == 2

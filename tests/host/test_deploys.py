@@ -1,5 +1,6 @@
 """Files that change under a running generation."""
 
+import contextlib
 import importlib.util
 import os
 import sys
@@ -146,3 +147,12 @@ def test_removing_a_package_refuses_no_other_that_came_from_an_archive(install, 
     with oarlock.Session(2) as session:
         install("other", None, 1)
         assert session.call(scale).gather() == [100, 100]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first records are missed once gone")
+def test_ranks_do_not_mix_a_new_package_while_it_is_being_upgraded(install):
+    with oarlock.Session(2) as session, contextlib.suppress(oarlock.CommandError):
+        install("layer", "1.0", 1)
+        session.on(0).call(scale).get()
+        install("layer", None, 100)
+        assert len(set(session.call(scale).gather())) == 1
