@@ -580,6 +580,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | Entry | In short |
 |---|---|
 | [Checking the fixes of 0.8.0](checking-the-fixes-of-0.8.md) | Over half of what the checks of the fixes found were regressions. |
+| [Checking the later fixes of 0.8.0](checking-the-later-fixes-of-0.8.md) | Most finds were where two features meet, and fixes again caused half. |
 | [A swap inside `exclusive` could be served half done](a-change-is-all-or-nothing.md) | Any error in a begun block now ends the generation. |
 | [A request got another's value](a-value-keeps-to-its-step.md) | Values carry their step's number, and no gentler rule was sound. |
 | [A cancelled request's thread shifted every later answer](a-thread-outlived-its-step.md) | A caller that has outlived its block is refused. |
