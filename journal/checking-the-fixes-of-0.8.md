@@ -33,6 +33,4 @@ At 9ac5d03, 138 of the 142 scripts that 0.7.0 fails were run. Three for vLLM, an
 
 ## Gaps that have no test
 
-- A failure that 10,000 later ones push out of a ledger, or a notice that an error was seen which is already on its way, can still clear another stream's unseen swap. Both are from reading.
-- Searches in a very large, nearly full fleet can end while they are still finding room.
-- One expired save on a second stream kept `session.recover()` refused, and a module's class change refused a step that awaited another thread's step. Each was only a lead.
+A module's class change refused a step that awaited another thread's step. It was only a lead. The others are mended.

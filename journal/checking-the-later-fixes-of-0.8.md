@@ -34,7 +34,8 @@ In the other, a new session took the slots of a service whose host was cut off f
 ## Changed tests that a check called weaker
 
 - Three expected failures on bad requests were replaced by tests that required the refusal. They are back, beside those.
-- The test of `status` for a lost part waits 60 s, where its expected failure waited 8.
+- Where a fix was undone or cut back, its new test followed: two of markers of format 1, early TLS messages, and the update that gives way. Three cases became expected failures.
+- The tests of SIGTERM under vLLM, and of half a step whose error nobody can get, accept more outcomes.
 
 ## Leads with no test
 
