@@ -15,3 +15,5 @@ In format 2 a holder is entered from every global that leads to it.
 
 **Open.** A marker that is only a default, or is in a container, has no such name, so its class stays the stored one. Naming it would mean comparing two pickles' structures, and both guesses so far gave wrong answers.
 `test_a_class_of_format_1_whose_marker_has_no_name_gets_the_next_runs_class` is expected to fail.
+
+**Still open, and not tried.** An independent check of this fix, run by a model, found that two aliases of a holder use up its visits, so its lasting route is dropped. `test_a_marker_keeps_its_meaning_beside_two_aliases_of_its_holder` is an expected failure.

@@ -381,3 +381,17 @@ def test_the_search_for_a_marker_passes_over_a_scripts_data(monkeypatch):
 def test_a_class_of_format_1_whose_marker_has_no_name_gets_the_next_runs_class(host):
     definition = "class Thing(typing.NamedTuple):\n x: int\n limit: object = object()"
     assert restored_from_format_1(host, definition) == ["1", "True"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a holder is searched by only two routes")
+def test_a_marker_keeps_its_meaning_beside_two_aliases_of_its_holder(host, run_file):
+    program = """
+import pickle, sys, types, oarlock
+app = types.SimpleNamespace(kinds={name: types.SimpleNamespace(end=object()) for name in "ab"})
+app.first = app.second = app.kinds[sys.argv[2]]
+with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
+    if not sys.argv[3:]:
+        sys.exit(print(pickle.dumps(session.save(session.put(app.kinds["a"].end)).result(60)).hex()))
+    print(session.restore(pickle.loads(bytes.fromhex(sys.argv[3]))).get() is app.kinds["b"].end)
+"""
+    assert run_file(program, host, "b", run_file(program, host, "a").strip()) == "False\n"

@@ -92,7 +92,7 @@ def test_a_copy_that_is_not_confirmed_does_not_end_the_search_of_a_release():
 def test_a_save_that_failed_while_its_agent_was_out_of_reach_keeps_nothing(patient_placement, monkeypatch):
     dialled = []
 
-    def fail(loop, address, secret, hello, on_done):
+    def fail(loop, address, secret, hello, on_done, **_):
         dialled.append(address)
         loop.after(0, lambda: on_done(oarlock.errors.ChannelTimeout("it was silent")))
 

@@ -312,14 +312,18 @@ def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing(order):
         session.call(Model.step, model).get()
 
 
-def test_a_request_that_one_replica_cannot_load_ends_nothing():
+def test_a_request_that_one_replica_cannot_load_ends_nothing(gate):
     """Its commands are those of a swap with a value for each rank, so a sum needs its error to be seen."""
     with open_session(3, "auto", on_error=lambda _: None) as session:
         model, stream = serving(session), session.stream()
         session.sync()
+        session.send(gate.wait)  # Once the controller has heard of the error, it refuses other streams' sums.
         for rank in range(3):
             session.on(rank).send(lambda model, request: None, model, Weights(100, 1, [1]))
-        assert stream.call(Model.step, model).get() == 3
+        stream.send(gate.wait)
+        answer = stream.call(Model.step, model)
+        gate.open()
+        assert answer.get() == 3
         forget_errors(session)
         assert session.call(Model.step, model).get() == 3
 
