@@ -55,5 +55,20 @@ The later fixes were timed against the earlier ones in the same way. `serve` had
 | A `put` of an array and its 5,000 rows, ms | 603, 614, 571 | 795, 682, 691 | [Exact overlaps](disjoint-crops-passed-for-overlapping.md) |
 | Starting and closing 8 workers, ms | 766, 776, 709 | 840, 829, 785 | Not known |
 
-The last column is from reading, since the fixes were not timed one by one. PyTorch, vLLM, restarts and drains were not timed.
+And all of them against 0.7.0:
+
+| | 0.7.0 | 53fc0e1 |
+|---|---|---|
+| `bench serve` on the rack with TLS, where no step failed: p50, ms | 11.7, 10.6, 10.1 | 10.2, 11.1, 11.1 |
+| p99, ms | 29.9, 32.2, 25.3 | 28.6, 35.2, 32.6 |
+| Steps a second, back to back | 105, 92.2, 98.8 | 95.0, 88.6, 92.3 |
+| A call and its `get`, us | 21, 20, 15 | 20, 28, 29 |
+| That with a depth | 178, 159, 173 | 222, 252, 212 |
+| A call, and a use of it on another stream | 46, 34, 50 | 59, 73, 55 |
+| A send whose helper reads a `Ref` | 24, 30, 17 | 30, 41, 42 |
+| A pool's job on a worker | 156, 165, 164 | 203, 192, 190 |
+| A sum of 8 MiB in place, ms | 1.7, 1.8, 2.2 | 1.5, 1.9, 1.5 |
+| That on a worker with a signal handler | 1.9, 1.5, 1.6 | 2.5, 3.1, 2.7 |
+
+The column of causes is from reading, since the fixes were not timed one by one. PyTorch, vLLM, restarts and drains were not timed.
 Each bug's own entry has what it cost in availability, formats and protocol.
