@@ -11,9 +11,10 @@ A step that waits for another thread's step hung in the same way.
 
 **A rule that was weighed on paper.** With a fixed limit, long steps that overlap on two streams would starve the swap.
 
-**What stays open.** An independent check of this fix, run by a model, showed that the next step begins before the swap looks again. If every step waits for another thread's, the swap never gets in, and its holds keep doubling.
-The end of the awaited step would have to renew the hold. There was no time to try that. `test_a_swap_comes_right_after_a_step_that_has_outlasted_its_hold` is an expected failure.
+**What that fix broke.** An independent check of it, run by a model, showed that the next step begins before the swap looks again. If every step waited for another thread's, the swap never got in, and its holds kept doubling.
+Now the streams whose steps have outlasted a hold stay held for as long again, while the others go. Renewing the hold at the awaited step's end was weighed first, but with two such streams each would begin a step while the other's ended.
+The first version remembered only the latest hold's streams. Repeats of its test failed 2 times in 25, probably because streams then took turns.
 
-**Test.** `test_a_swap_that_waits_for_a_step_keeps_back_no_step_that_this_needs`.
+**Test.** `test_a_swap_that_waits_for_a_step_keeps_back_no_step_that_this_needs`, `test_a_swap_comes_right_after_a_step_that_has_outlasted_its_hold` and the one after it.
 
 **Cost.** A swap can wait for several rounds of steps that stay open for over 2 s.

@@ -146,7 +146,6 @@ def test_a_plain_call_that_is_kept_out_refuses_no_recover():
         assert plain.result().get() == 7
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a race: the next step nearly always begins first")
 def test_a_swap_comes_right_after_a_step_that_has_outlasted_its_hold(monkeypatch):
     def next_token():
         with decode.step():
@@ -170,3 +169,33 @@ def test_a_swap_comes_right_after_a_step_that_has_outlasted_its_hold(monkeypatch
             events.append("step")
         swapping.result()
     assert events == ["swap", "step"]
+
+
+def test_a_swap_gets_in_among_endless_steps_that_each_wait_for_another_threads(monkeypatch):
+    def next_token():
+        with decode.step():
+            decode.send(int)
+
+    def serve(stream):
+        while not swapped.is_set():
+            with stream.step():
+                stream.send(int)
+                serving.add(stream)
+                pool.submit(next_token).result()
+
+    def swap():
+        with session.exclusive():
+            return session.call(int, 7).get()
+
+    monkeypatch.setattr(exclusive_and_busy, "_FIRST_HOLD_S", 0.2)
+    swapped, serving = threading.Event(), set()
+    with oarlock.Session(1) as session, ThreadPoolExecutor(7) as pool:
+        decode = session.stream()
+        clients = [pool.submit(serve, session.stream()) for _ in range(3)]
+        try:
+            until(lambda: len(serving) == 3)
+            assert [pool.submit(swap).result(30) for _ in range(3)] == [7] * 3
+        finally:
+            swapped.set()
+            for each in clients:
+                each.result()

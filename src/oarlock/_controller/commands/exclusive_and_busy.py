@@ -46,6 +46,7 @@ class Block:
     begun_in = 0
     """The number of the change that it is part of, once it has had a call."""
     _awaited: Sequence[Step] = ()
+    _outlasted_by = frozenset[Steps]()
     _hold_s = _holds_until_s = 0.0
 
     def __init__(self, enter: Callable[[Block], object] = bool) -> None:
@@ -64,12 +65,21 @@ class Block:
         """Whether it is a change that an exception has ended."""
         return False
 
-    def keeps_new_steps_back(self, ahead: list[Step]) -> bool:
-        """Not for ever, as those ahead may be waiting for one. But longer each time, or it could starve."""
+    def kept_back(self, streams: list[Steps], ahead: list[Step]) -> list[Steps]:
+        """The streams whose new steps must wait for it.
+
+        Not for ever, as those ahead may be waiting for one. But longer each time, or it could starve.
+        A stream whose step has outlasted a hold waits twice as long, or another such step would follow.
+        """
+        now_s = time.monotonic()
         if not any(each in self._awaited for each in ahead):
-            self._awaited, self._hold_s = ahead, 2 * self._hold_s or _FIRST_HOLD_S
-            self._holds_until_s = time.monotonic() + self._hold_s
-        return time.monotonic() < self._holds_until_s
+            self._hold_s = 2 * self._hold_s or _FIRST_HOLD_S
+            self._holds_until_s = now_s + self._hold_s
+        if now_s < self._holds_until_s:
+            self._awaited = ahead
+            return streams
+        self._outlasted_by |= {each.steps for each in self._awaited}
+        return list(self._outlasted_by) if now_s < self._holds_until_s + self._hold_s else []
 
     def __enter__(self) -> None:
         if self.thread:
@@ -135,7 +145,7 @@ class Exclusive:
         """Tells an update of each block that the program opens."""
         self._change_numbers = itertools.count(1)
         self.steps: list[Steps] = []
-        self.wanted_until_s = 0.0
+        self.wanted_until_s: dict[Steps, float] = {}
         self.postponed: dict[Callable[[], object], tuple[int, object]] = {}
         """Fetches that wait for an abandoned one, each with its stream and the barrier that it follows."""
 
@@ -300,10 +310,10 @@ class Exclusive:
             for numbering in self.numberings:
                 numbering.limit = -1  # Or a step could begin just after the look below.
             if ahead := self._steps_ahead(block):
-                if block.keeps_new_steps_back(ahead):
-                    self.wanted_until_s = time.monotonic() + _WANTED_S
+                for stream in block.kept_back(self.steps, ahead):
+                    self.wanted_until_s[stream] = time.monotonic() + _WANTED_S
                 return False
-            self.wanted_until_s, block.is_from_line = 0, bool(from_line.get())
+            self.wanted_until_s, block.is_from_line = {}, bool(from_line.get())
             _inside.set((*(each for each in _inside.get() if each.is_open()), block))
             self._set_blocks((*self.blocks, block))
         return True

@@ -242,7 +242,8 @@ class Step(Turns):
             if blocks_thread and any(each.thread == self.thread for each in self._in_the_way(may_pass())):
                 raise RuntimeError("another task on this thread is in a step: use `async with`, or `aio`")
         while (ahead := self._nearest_ahead(is_passing := may_pass())) or (
-            time.monotonic() < streams.exclusive.wanted_until_s and not self.steps.holding_up_steps()
+            time.monotonic() < streams.exclusive.wanted_until_s.get(self.steps, 0)
+            and not self.steps.holding_up_steps()
         ):
             if (now_s := time.monotonic()) >= self._expiry_s or self.gives_up():
                 raise TimeoutError("another thread or task was still inside `step()`")
