@@ -13,7 +13,9 @@ In format 2 a holder is entered from every global that leads to it.
 
 **Test.** `test_a_marker_of_format_1_is_never_taken_for_another` and `test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold`.
 
-**Open.** A marker that is only a default, or is in a container, has no such name, so its class stays the stored one. Naming it would mean comparing two pickles' structures, and both guesses so far gave wrong answers.
+**Open.** In format 1, a marker that is only a default, or is in a container, has no such name, so its class stays the stored one. No fix is possible for all of these.
+`class Limit(NamedTuple): most: object = A` stores the same bytes, but for random uids, as one whose default is `B`. If an option chooses the default, the place in the class cannot say which marker the value held.
+Both guesses so far gave wrong answers, and a refusal would lose a value that 0.7.0 opens. With its stored class, the value behaves just as it did there.
 `test_a_class_of_format_1_whose_marker_has_no_name_gets_the_next_runs_class` is expected to fail.
 
-**Still open, and not tried.** An independent check of this fix, run by a model, found that two aliases of a holder use up its visits, so its lasting route is dropped. `test_a_marker_keeps_its_meaning_beside_two_aliases_of_its_holder` is an expected failure.
+The fix for format 2 had a hole, and [was replaced](a-search-that-was-cut-short-named-a-marker.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A save with a marker walks all of the script's small containers.
 
-**Tests.** `test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold` and `test_a_marker_whose_names_have_come_to_differ_is_refused_with_no_source_to_read`.
+**Tests.** `test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold` and `test_a_marker_with_two_names_is_refused_with_no_source_to_read`, since [the refusal is now at the save](a-search-that-was-cut-short-named-a-marker.md).

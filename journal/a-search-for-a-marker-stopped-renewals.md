@@ -11,4 +11,4 @@ One budget for the whole search was rejected: a wide table would hide a constant
 
 **Cost.** A marker that lies behind more than that in one variable has no name there.
 
-**Test.** `test_the_search_for_a_marker_passes_over_a_scripts_data`.
+**Test.** `test_a_search_gives_up_on_a_scripts_data` and `test_a_renewal_passes_saves_that_wait_for_their_searches`, since [this fix was replaced](a-search-that-was-cut-short-named-a-marker.md).

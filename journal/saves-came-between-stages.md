@@ -10,7 +10,8 @@
 An independent check of this fix, run by a model, found that the turn also told `recover()` that the saver's plain stages were whole, so another thread could discard their value, and a request got the next one's. It no longer does.
 A save inside a step also stalled both streams for 2 s beside a client that nested the two steps the other way. It now gives up its wait at once there.
 
-**Still open.** An `aio` save cannot wait, since later `aio` calls would then overtake it, and change what it saves.
+**Still open.** An `aio` save cannot wait, since later `aio` calls would then overtake it, and change what it saves. If it held those back too, the step that it waits for could not issue its rest.
+The two orders contradict each other, and the result is a prompt error, so it is left.
 
 **Cost.** A save can wait for 2 s.
 

@@ -4,13 +4,11 @@ import gc
 import os
 import pickle
 import shutil
-import types
 
 import numpy as np
 import pytest
 
 import oarlock
-from oarlock._controller.saved import routes
 from tests.support.sessions import run, works
 
 SCRIPT = """
@@ -40,23 +38,6 @@ class Job:
 def save(session, *call):
     return session.save(session.call(*call)).result(60)
 """
-
-
-@pytest.fixture(scope="module")
-def host():
-    with oarlock.local_fleet(1, 1) as fleet:
-        yield fleet.hosts[0]
-
-
-@pytest.fixture
-def run_file(tmp_path):
-    """As `run`, for a script whose source can be read."""
-
-    def run_file(program, *arguments):
-        (script := tmp_path / "script.py").write_text(program)
-        return run(f"import runpy; runpy.run_path({str(script)!r}, run_name='__main__')", *arguments)
-
-    return run_file
 
 
 def test_a_script_that_runs_again_restores_objects_of_its_own_classes(host, monkeypatch):
@@ -179,24 +160,6 @@ def test_a_class_that_no_program_could_supply_is_refused_at_the_save(local):
     works(local)
 
 
-def test_a_marker_whose_names_have_come_to_differ_is_refused_with_no_source_to_read(host):
-    program = """
-        import pickle, sys, oarlock
-        class Job: PENDING, DONE = object(), object()
-        phase = getattr(Job, sys.argv[2])
-        with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
-            if not sys.argv[3:]:
-                sys.exit(print(pickle.dumps(session.save(session.put(Job.DONE)).result(60)).hex()))
-            try:
-                print(session.restore(pickle.loads(bytes.fromhex(sys.argv[3]))).get() is Job.DONE)
-            except TypeError as error:
-                print(error)
-    """
-    handle = run(program, host, "DONE").strip()
-    assert run(program, host, "DONE", handle) == "True\n"
-    assert "phase and __main__.Job.DONE, and those now differ" in run(program, host, "PENDING", handle)
-
-
 def restored_from_format_1(host, definition):
     """What a second run says of a `Thing(1)`: its `x`, and whether it has that run's class."""
     program = f"""
@@ -266,14 +229,14 @@ with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
     assert told == f"{(True, 1, home == 'script', home == 'script')}\n"
 
 
-def test_a_handle_stays_small_beside_a_table_of_its_marker():
+def test_a_handle_stays_small_beside_a_table_of_its_marker(run_file):
     program = """
-        import pickle, oarlock
-        TABLE = [EMPTY := object()] * 1000
-        with oarlock.Session(1) as session:
-            print(len(pickle.dumps(session.save(session.put(EMPTY)).result(60))))
-    """
-    assert int(run(program)) < 2000
+import pickle, oarlock
+TABLE = [EMPTY := object()] * 1_000_000
+with oarlock.Session(1) as session:
+    print(len(pickle.dumps(session.save(session.put(EMPTY)).result(60))))
+"""
+    assert int(run_file(program)) < 2000
 
 
 def test_a_marker_is_the_one_that_the_script_makes_whatever_its_variables_now_hold(host, run_file):
@@ -365,33 +328,9 @@ with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
     assert run(SCRIPT + program, host, run(SCRIPT + program, host).strip()) == "True\n"
 
 
-def test_the_search_for_a_marker_passes_over_a_scripts_data(monkeypatch):
-    script, marker, members, entered = types.ModuleType("script"), object(), routes._members, []
-    script.texts = [[[0] * 10 for _ in range(100)] for _ in range(100)]
-    script.settings = {"tokens": [[{"pad": marker}]]}
-    monkeypatch.setattr(routes, "_members", lambda owner: entered.append(owner) or members(owner))
-    found = routes.routes_to({id(marker): (uid := os.urandom(12))}, {"script": script})
-    assert found == [(uid, ("script", "settings", "tokens", 0, 0, "pad"))]
-    assert len(entered) < 100
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the stored definition does not name the marker"
 )
 def test_a_class_of_format_1_whose_marker_has_no_name_gets_the_next_runs_class(host):
     definition = "class Thing(typing.NamedTuple):\n x: int\n limit: object = object()"
     assert restored_from_format_1(host, definition) == ["1", "True"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a holder is searched by only two routes")
-def test_a_marker_keeps_its_meaning_beside_two_aliases_of_its_holder(host, run_file):
-    program = """
-import pickle, sys, types, oarlock
-app = types.SimpleNamespace(kinds={name: types.SimpleNamespace(end=object()) for name in "ab"})
-app.first = app.second = app.kinds[sys.argv[2]]
-with oarlock.Session(1, hosts=sys.argv[1:2]) as session:
-    if not sys.argv[3:]:
-        sys.exit(print(pickle.dumps(session.save(session.put(app.kinds["a"].end)).result(60)).hex()))
-    print(session.restore(pickle.loads(bytes.fromhex(sys.argv[3]))).get() is app.kinds["b"].end)
-"""
-    assert run_file(program, host, "b", run_file(program, host, "a").strip()) == "False\n"

@@ -68,7 +68,9 @@ class _Sentinels:
             return value
 
     def known_as(self, uid: bytes) -> object:
-        return self._objects.get(uid)
+        """None unless this process still has a use for it."""
+        with self._lock:
+            return None if uid not in self._objects or is_only_in(self._objects, uid) else self._objects[uid]
 
     def add_uid(self, uid: bytes, value: object) -> None:
         """Has what another program knew by that uid arrive as `value`, which keeps its own uid too."""

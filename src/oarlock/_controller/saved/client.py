@@ -27,6 +27,8 @@ from oarlock._protocol.hold_addresses import translate
 from oarlock._protocol.holds import HELD, ROUTE, Held
 from oarlock._protocol.timing import PING_S
 
+_TURN_S = 0.05
+
 
 class HoldsClient:
     def __init__(self) -> None:
@@ -39,6 +41,7 @@ class HoldsClient:
         self.chores: set[Callable[[], object]] = set()
         """Each is called several times a second. Any thread may add or discard one."""
         self._jobs: deque[Callable[[], object]] = deque()
+        self._long_jobs: deque[Callable[[], object]] = deque()
         self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self.loop.on_readable(self._wake_fd, self._run_jobs)
         self.loop.every(PING_S, self._run_jobs)  # `soon` may be interrupted before it wakes the loop.
@@ -47,8 +50,9 @@ class HoldsClient:
         start_thread("oarlock-holds", self._run)
         AtExit(self.finish).register()
 
-    def soon(self, job: Callable[[], object]) -> None:
-        self._jobs.append(job)
+    def soon(self, job: Callable[[], object], may_be_long: bool = False) -> None:
+        """Other jobs, and the hosts' answers, pass those that may be long."""
+        (self._long_jobs if may_be_long else self._jobs).append(job)
         os.eventfd_write(self._wake_fd, 1)
 
     def _run_jobs(self) -> None:
@@ -56,6 +60,11 @@ class HoldsClient:
             os.eventfd_read(self._wake_fd)
         for _ in range(len(self._jobs)):
             self._jobs.popleft()()
+        until_s = time.monotonic() + _TURN_S
+        while self._long_jobs and time.monotonic() < until_s:
+            self._long_jobs.popleft()()
+        if self._long_jobs:
+            os.eventfd_write(self._wake_fd, 1)
 
     def _run(self) -> None:
         while True:

@@ -19,7 +19,8 @@ from oarlock._codec.names import name_of
 from oarlock._codec.sent_modules import fields_of
 from oarlock._codec.stored import FORMAT, PYTHON, check_format, check_python, class_name
 from oarlock._codec.stored_format1 import StoredClass
-from oarlock._controller.saved.routes import Route, follow, names_of_new_markers, routes_to
+from oarlock._controller.saved.markers import assigned_in, routes_to_markers, spelled
+from oarlock._controller.saved.routes import Route, Routes, TooMuchData, follow, lately, places_of
 
 _REMEDY = "Define it at the top of the script, or in a module that workers import, such as one of py_modules"
 _unnamed: dict[bytes, type] = {}
@@ -55,10 +56,12 @@ class Contents(NamedTuple):
                 )
         unnamed = {uid: own for name, (uid, own) in found.items() if _at_path(name) is not own}
         _unnamed.update(unnamed)
-        routes = routes_to({id(own): uid for uid, own in unnamed.items()}, _modules(found))
-        routes += [(uid, ()) for uid in unnamed]
-        known = {id(marker): uid for uid in markers if (marker := marker_known_as(uid))}
-        routes += routes_to(known, _modules(found) | {name: own for name, (_, own) in found.items()})
+        modules, known = _modules(found), {id(each): uid for uid in markers if (each := marker_known_as(uid))}
+        roots = modules | {name: own for name, (uid, own) in found.items() if uid in unnamed}
+        routes = lately(frozenset([*unnamed, *roots]), lambda: _routes_to_classes(unnamed, modules))
+        routes = routes + lately(
+            (frozenset([*known.values(), *roots]),), lambda: routes_to_markers(known, roots)
+        )
         _markers.update(dict(routes).keys() - unnamed.keys())
         described = tuple((name, uid, _fields(own)) for name, (uid, own) in found.items())
         return cls(FORMAT, PYTHON * has_code, described, tuple(routes))
@@ -85,21 +88,15 @@ class Contents(NamedTuple):
                     "Restore the value with the class as it was, and convert it"
                 )
             classes[name] = own
-        for uid in routes.keys() - _markers:  # A program that has no such marker compares nothing with it.
-            held = {route: follow(route, modules | classes) for own, route in self.routes if own == uid}
-            held = {route: marker for route, marker in held.items() if type(marker) is object}
-            if len({*held.values()}) > 1:  # A variable that held it at the save may now hold another.
-                made = names_of_new_markers(modules.values())
-                held = {route: marker for route, marker in held.items() if made & {*route}} or held
-            markers = {marker: route for route, marker in held.items()}
-            if len(markers) > 1:
-                names = " and ".join(_spelled(".".join(map(str, each))) for each in markers.values())
-                raise TypeError(
-                    f"the value holds an object() that was {names}, and those now differ. "
-                    "Give them one value for this restore, and use an enum in later saves"
-                )
-            if markers:
-                (classes[uid],) = markers
+        roots, first = sys.modules | classes, dict[bytes, Route]()
+        for uid, route in self.routes:  # A program that has no such marker compares nothing with it.
+            if uid in routes and uid not in _markers and type(marker := follow(route, roots)) is object:
+                first.setdefault(uid, route)
+                if classes.setdefault(uid, marker) is not marker:
+                    raise TypeError(
+                        f"the value holds an object() that was {spelled(first[uid])} and {spelled(route)}, "
+                        "and those now differ. Give them one value for this restore, and then use an enum"
+                    )
         return classes
 
     def _on_routes(self, name: str, uid: bytes, modules: dict[str, object]) -> type | None:
@@ -107,6 +104,23 @@ class Contents(NamedTuple):
         held = (follow(route, modules) for own, route in self.routes if own == uid and route)
         same = {each for each in held if isinstance(each, type) and class_name(each) == name}
         return same.pop() if len(same) == 1 else None
+
+
+def _routes_to_classes(classes: dict[bytes, type], modules: dict[str, object]) -> Routes:
+    """They tell a class from others of its name."""
+    uids, routes = {id(own): uid for uid, own in classes.items()}, Routes()
+    try:
+        routes = [
+            (uids[id(path[-1])], route) for route, path in places_of(uids, modules) if None not in route
+        ]
+    except TooMuchData:
+        for own in classes.values():
+            if _find(name := class_name(own), None) is not own:
+                raise TypeError(
+                    f"class {_spelled(name)} cannot be saved, since others have its name, and the script's "
+                    f"variables hold too much to search for it. {_REMEDY}"
+                ) from None
+    return routes + [(uid, ()) for uid in classes]
 
 
 def supplied_for_format1(surveys: Sequence[tuple[list[StoredClass], bool]]) -> dict[Any, Any]:
@@ -148,7 +162,8 @@ def _like(stored: StoredClass) -> dict[bytes, Any]:
         return {}
     found: dict[bytes, Any] = {stored.uid: own}
     module = sys.modules.get(own.__module__)
-    made = names_of_new_markers([module] if stored.markers else [])  # Any other name may be a variable's.
+    assigned = assigned_in(module) if stored.markers else None
+    made = {name for name, is_constant in (assigned or {}).items() if is_constant}
     for uid, names in stored.markers.items():
         held = (getattr(holder, name, None) for name in names & made for holder in (own, module))
         if len(markers := {each for each in held if type(each) is object}) != 1:

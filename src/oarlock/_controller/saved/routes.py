@@ -1,83 +1,131 @@
-"""Where a program keeps an object that has no name of its own, so that its next run can find the like."""
+"""Where a program keeps an object that has no name of its own, so that its next run can find the like.
+
+A search gives every route or raises. Of only some, all might go through variables that will hold another.
+"""
 
 from __future__ import annotations
 
-import ast
-import contextlib
 import enum
 import functools
 import gc
-import inspect
+import sys
 import time
-from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Mapping
-from types import FunctionType, MappingProxyType, ModuleType, NoneType
-from typing import Any, TypeAlias
+import types
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterator, Mapping
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
 
 from oarlock._codec.attributes import state_of
-from oarlock._codec.functions import contents_of
 from oarlock._codec.names import name_of
 
-Route: TypeAlias = tuple[str | int, ...]
-"""A root's name, and then attributes, variables, keys and indexes."""
-_MOST_ITEMS = 1000
-"""A longer container holds data, and not a program's constants."""
-_MOST_STEPS, _MOST_PLACES = 16, 8
-"""So does a deeper structure, or one that has the same object in more places."""
-_MOST_MEMBERS = 2000
-"""No more are looked at behind one variable, the nearest first."""
-_MOST_VISITS = 2
-"""To one holder, from each global. Its shortest route may be a variable that will hold another."""
-_LEAVES = frozenset(map(id, (str, bytes, int, float, bool, NoneType, object)))
+Route: TypeAlias = tuple[str | int | None, ...]
+"""A root's name, and then attributes, keys and indexes. None is a step that has no name, as into a set."""
+Routes: TypeAlias = list[tuple[bytes, Route]]
+"""By uid."""
+_MOST_REFERENCES, _HOLDERS_COST, _MOST_STEPS = 500_000, 10, 2000
+"""They keep a search to about 0.1 s, since renewals wait for its thread."""
+_LEAVES = frozenset(map(id, (str, bytes, int, float, bool, types.NoneType)))
+_RUNNING = types.FrameType, types.GeneratorType, types.CoroutineType, types.AsyncGeneratorType
+_CONTAINERS: tuple[Any, ...] = dict, list, tuple, deque, set, frozenset
 _REUSE = 10
-"""A search's result serves for this many times as long as it took, so a burst of saves needs few."""
-_recent: dict[object, tuple[float, list[tuple[bytes, Route]]]] = {}
+_recent: dict[object, tuple[float, Routes]] = {}
 
 
-def routes_to(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> list[tuple[bytes, Route]]:
-    """The shortest few through each global or class attribute. `wanted` has each object's uid by its id."""
-    if not wanted:
-        return []
+class TooMuchData(Exception):
+    """A search could not finish."""
+
+
+class Place(NamedTuple):
+    route: Route
+    path: tuple[Any, ...]
+    """The variable's value, and then what each step leads to."""
+
+
+def lately(key: object, search: Callable[[], Routes]) -> Routes:
+    """A result serves for several times as long as it took, so a burst of saves needs few searches."""
     began_s = time.monotonic()
-    for old in [key for key, (until_s, _) in _recent.items() if until_s < began_s]:
+    for old in [each for each, (until_s, _) in _recent.items() if until_s < began_s]:
         del _recent[old]
-    if (key := frozenset([*wanted.values(), *roots])) not in _recent:
-        found = list(_search(wanted, roots))
+    if key not in _recent:
+        found = search()
         _recent[key] = began_s + _REUSE * (time.monotonic() - began_s), found
-    return _recent[key][1].copy()
+    return _recent[key][1]
 
 
-def _search(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Iterator[tuple[bytes, Route]]:
-    queue: list[tuple[Route, Route, object]] = [((name,), (), root) for name, root in roots.items()]
-    visits, places = Counter[tuple[int, Route]](), Counter[tuple[int, Route]]()
-    looked_at = Counter[Route]()
-    for route, outer, owner in queue:
-        is_namespace = issubclass(type(owner), ModuleType | type)
-        visits[visit := (id(owner), route[:2])] += 1
-        if visits[visit] > _MOST_VISITS or (looked_at[outer] > _MOST_MEMBERS and not is_namespace):
-            continue
-        looked_at[outer] += len(members := _members(owner))
-        for key, each in members.items():
-            variable = (*route, key) if is_namespace else outer
-            if id(each) in wanted and places[id(each), variable] < _MOST_PLACES:
-                places[id(each), variable] += 1
-                yield wanted[id(each)], (*route, key)
-            is_leaf = id(type(each)) in _LEAVES or issubclass(type(each), ModuleType)
-            if not is_leaf and len(route) < _MOST_STEPS:
-                queue.append(((*route, key), variable, each))
+def _variables_of(roots: Mapping[str, object]) -> dict[Route, object]:
+    """Those of modules and classes, and of the classes that are defined in them."""
+    found: dict[Route, object] = {}
+    queue: list[tuple[Route, object]] = [((name,), root) for name, root in roots.items()]
+    for route, owner in queue:
+        for key, each in _members(owner).items():
+            found[inner := (*route, key)] = each
+            if issubclass(type(each), type) and route_to_class(each) == inner:
+                queue.append((inner, each))
+    return found
 
 
-def names_of_new_markers(modules: Iterable[Any]) -> set[str]:
-    """The variables and attributes to which their source assigns a new `object()`, or a container of them."""
-    names = set[str]()
-    for module in modules:
-        with contextlib.suppress(OSError, TypeError, SyntaxError):  # It has no source, or that has changed.
-            for node in ast.walk(ast.parse(inspect.getsource(module))):
-                parts = [*ast.walk(node)] if isinstance(node, ast.Assign | ast.AnnAssign) else []
-                if any(isinstance(each, ast.Call) and ast.unparse(each) == "object()" for each in parts):
-                    targets = (each for each in parts if isinstance(getattr(each, "ctx", None), ast.Store))
-                    names.update(ast.unparse(each).partition("[")[0].rpartition(".")[2] for each in targets)
-    return names
+def route_to_class(cls: type) -> Route:
+    """Empty unless its name leads to it."""
+    module = str(cls.__module__).replace("__mp_main__", "__main__")
+    return route if follow(route := (module, *cls.__qualname__.split(".")), sys.modules) is cls else ()
+
+
+def places_of(wanted: Collection[int], roots: Mapping[str, object]) -> Iterator[Place]:
+    """Of the objects with those ids, behind the variables of those modules and classes."""
+    variables = _variables_of(roots) if wanted else {}
+    holders = _holders(wanted, [*variables.values()])
+    queue = [Place(route, (each,)) for route, each in variables.items() if id(each) in holders]
+    for route, path in queue:
+        if len(queue) > _MOST_STEPS + len(wanted):
+            raise TooMuchData
+        if id(owner := path[-1]) in wanted:
+            yield Place(route, path)
+        named = _members(owner)
+        passed = {*map(id, named.values()), id((state_of(owner) or [None])[0])}
+        for key, each in [*named.items(), *((None, e) for e in _referents(owner) if id(e) not in passed)]:
+            if id(each) in holders and not any(each is earlier for earlier in path):
+                queue.append(Place((*route, key), (*path, each)))
+
+
+def _holders(wanted: Collection[int], values: list[object]) -> set[int]:
+    """The ids of all that lies on a way from those values to a wanted object, other than as its instance."""
+    owners, queue, left = defaultdict[int, list[int]](list), list[Any]([values]), _MOST_REFERENCES
+    for owner in queue:
+        for each in (referents := _referents(owner)):
+            if id(type(each)) not in _LEAVES and not (each is type(owner) and id(each) in wanted):
+                queue += [each] * (id(each) not in owners)
+                owners[id(each)].append(id(owner))
+        if (left := left - len(referents)) < _HOLDERS_COST * len(queue):
+            raise TooMuchData
+    for each in (found := [*wanted]):
+        found += owners.pop(each, ())
+    return {*found}
+
+
+def _referents(owner: Any) -> list[Any]:
+    """Nothing for what has a name of its own, for code that is running, or for the runtime's objects."""
+    kind = type(owner)
+    if issubclass(kind, (types.ModuleType, *_RUNNING)) or str(kind.__module__).partition(".")[0] == "oarlock":
+        return []
+    if issubclass(kind, type):
+        return [] if route_to_class(owner) else [*_members(owner).values(), *owner.__bases__]
+    if kind is types.FunctionType:
+        return (
+            []
+            if name_of(owner)
+            else [owner.__closure__, owner.__defaults__, owner.__kwdefaults__, vars(owner)]
+        )
+    if kind is types.MappingProxyType:
+        return _referents(*gc.get_referents(owner))
+    items = np.asarray(owner).flat if issubclass(kind, np.ndarray) and owner.dtype == object else ()
+    if (
+        len(items) + sum(base.__len__(owner) for base in _CONTAINERS if issubclass(kind, base))
+        > _MOST_REFERENCES
+    ):
+        raise TooMuchData
+    return [*gc.get_referents(owner), *items]
 
 
 def follow(route: Route, roots: Mapping[Any, object]) -> object:
@@ -89,30 +137,24 @@ def follow(route: Route, roots: Mapping[Any, object]) -> object:
 
 
 def _members(owner: Any) -> Mapping[Any, Any]:
-    """Nothing for the functions and classes that workers import, or for the runtime's own objects."""
+    """Those that have names. It runs none of their owner's code."""
     kind = type(owner)
-    if kind is FunctionType and not name_of(owner):
-        cells = zip(owner.__code__.co_freevars, map(contents_of, owner.__closure__ or ()), strict=True)
-        return dict(cells) | {"__defaults__": owner.__defaults__, "__kwdefaults__": owner.__kwdefaults__}
-    if issubclass(kind, ModuleType) or (issubclass(kind, type) and not name_of(owner)):
-        return {key: each for key, each in vars(owner).copy().items() if key[:2] != "__"}
-    if issubclass(kind, FunctionType | type) or str(kind.__module__).partition(".")[0] == "oarlock":
-        return {}
-    if kind in (staticmethod, classmethod, property):
-        return {"function": owner.fget if kind is property else owner.__func__}
+    if issubclass(kind, type):
+        return dict(vars(owner).copy())
     if kind is functools.partial:
         return {"function": owner.func, "args": owner.args, "keywords": owner.keywords}
     attributes, slots = state_of(owner) or ({}, {})
+    if issubclass(kind, types.ModuleType):
+        return attributes | dict.fromkeys(("__builtins__", "__loader__", "__spec__"))
     named = [*attributes.copy().items(), *((name, each) for (_, name), each in slots.items())]
     return {step: each for key, each in [*named, *_items(owner)] if (step := _step_for(key)) is not None}
 
 
 def _items(owner: Any) -> list[tuple[Any, Any]]:
-    """It runs none of a subclass's code."""
-    if type(owner) is MappingProxyType:
+    if type(owner) is types.MappingProxyType:
         (owner,) = gc.get_referents(owner)
     base: Any = next((each for each in (dict, list, tuple, deque) if issubclass(type(owner), each)), None)
-    if base is None or base.__len__(owner) > _MOST_ITEMS:
+    if base is None:
         return []
     return [*dict.items(owner)] if base is dict else [*enumerate([*base.__iter__(owner)])]
 
@@ -126,4 +168,4 @@ def _step_for(key: Any) -> str | int | None:
         return f"{kind.__qualname__}.{key.name}"
     if issubclass(kind, type):
         return f"class {key.__qualname__}"
-    return key if kind in (str, int) else repr(key) if kind in (bool, bytes, float, NoneType) else None
+    return key if kind in (str, int) else repr(key) if kind in (bool, bytes, float, types.NoneType) else None

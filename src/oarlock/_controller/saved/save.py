@@ -82,7 +82,8 @@ class Save:
         request, sequencer, ranks = taken._request(len(self._order))
         fetch = self._queue.fetches.fetch(request, sequencer, ranks, None)
         future = fetch.followed_by(self._client.callbacks)
-        Future.add_done_callback(fetch, lambda _: self._client.soon(partial(self._place, fetch, future)))
+        place = partial(self._place, fetch, future)
+        Future.add_done_callback(fetch, lambda _: self._client.soon(place, may_be_long=True))
         return future
 
     def _give_up(self) -> None:
