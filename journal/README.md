@@ -800,3 +800,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Disjoint crops passed for overlapping](disjoint-crops-passed-for-overlapping.md) | Groups that bounds suggest are now tested pair by pair. |
 | [Overlapping tensors hid a write from autograd](views-hid-a-write-from-autograd.md) | They shared their memory, but not its count of writes. |
 | [With a depth, a dropped `Ref` passed waiting commands](a-dropped-ref-passed-a-line.md) | A free now has a place in the line, from the moment that the program drops the `Ref`. |
+| [An `aio` call fell out of its `exclusive` block](an-aio-call-fell-out-of-its-block.md) | The block's end now waits for the calls that began in it. |

@@ -25,4 +25,4 @@ Having workers detect a write to either copy was not tried.
 
 **Cost.** Programs that only read such an object are refused too.
 
-**Tests.** tests/codec/test_aliases.py.
+**Tests.** tests/codec/test_aliases.py, where `test_any_object_that_a_class_shares_arrives_as_one` is an expected failure.

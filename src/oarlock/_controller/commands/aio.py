@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 from oarlock._compat.tasks import calling_task
 from oarlock._controller.commands.exclusive_and_busy import Change
 from oarlock._controller.commands.steps import Step
+from oarlock.errors import Refused
 
 if TYPE_CHECKING:
     from oarlock._controller.commands.backlog import Backlog
@@ -150,3 +151,12 @@ class AsyncSession(AsyncStream):
                 streams.generation.check()
             streams.exclusive.make_one_change(block)
             yield
+            block.is_ending, commands = True, [own for own, runs in block.calls.copy().items() if runs]
+            while block.calls:
+                await asyncio.sleep(TURN_S)
+                streams.generation.check()
+            if any(each.is_cancelled for each in commands):
+                raise Refused(
+                    "a call that began in this `exclusive` block has failed, or was cancelled, after the "
+                    "block's last line: await it inside the block"
+                )

@@ -19,6 +19,7 @@ from oarlock._compat.finalizers import native_method
 from oarlock._compat.threads import holding
 from oarlock._controller.commands.endings import Ending
 from oarlock._controller.commands.steps import Step, Steps, inside, is_in_step, task_or_thread
+from oarlock._controller.commands.tickets import Ticket
 from oarlock._native import Numbering
 from oarlock._os.locks import interruptible
 from oarlock._protocol.commands import IN_UPDATE
@@ -62,7 +63,7 @@ class Block:
         self.is_open: Callable[[], bool] = self._gate.locked
 
     def is_broken(self) -> bool:
-        """Whether it is a change that an exception has ended."""
+        """Whether it is a change that has ended by an exception, or without one of its calls."""
         return False
 
     def kept_back(self, streams: list[Steps], ahead: list[Step]) -> list[Steps]:
@@ -103,9 +104,13 @@ class Change(Block):
         self._exit, self.is_open = self._ending.end, self._ending.is_open
         self.inherited: list[Step] = []
         """The steps that its opener is in, but did not open. They may await it, or know nothing of it."""
+        self.calls: dict[Ticket, bool] = {}
+        """The `aio` calls that have begun in it and not returned, and whether each runs a function."""
+        self.is_ending = False
+        """Whether it stays open only for those."""
 
     def is_broken(self) -> bool:
-        return self._ending.has_raised
+        return self._ending.has_raised or (not self.is_open() and any(self.calls.copy().values()))
 
 
 class Exclusive:
@@ -191,8 +196,8 @@ class Exclusive:
                 block.begun_in = number
         if any(block.is_broken() for block in own):
             raise Refused(
-                "this thread or task has outlived an `exclusive` block that an exception ended, so its call "
-                "could be half of a change: start the work outside that block, or have it open its own"
+                "this thread or task has outlived an `exclusive` block that was broken off, so its call may "
+                "be half of a change: wait for it in that block, start it outside, or have it open its own"
             )
         if number:
             self.split_steps("an `exclusive` block")

@@ -1,0 +1,96 @@
+"""`aio` calls that have begun inside `exclusive`, and still wait when its body ends."""
+
+import asyncio
+import threading
+
+import numpy as np
+import pytest
+
+import oarlock
+
+
+def swap(model, weights):
+    model["version"] = int(weights[0])
+
+
+def versions(model):
+    return oarlock.allgather(model["version"]).tolist()
+
+
+async def begin_swap(session, model, may_go):
+    """Rank 0's call is issued, and rank 1's waits until `may_go` is set."""
+
+    def held_values():
+        may_go.wait(60)
+        yield from (0, 0)
+
+    await session.on(0).aio.send(swap, model, [2])
+    calls = session.aio.scatter(held_values()), session.on(1).aio.send(swap, model, [2])
+    tasks = list(map(asyncio.create_task, calls))
+    await asyncio.sleep(0)
+    return tasks
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+def test_a_block_ends_only_after_the_calls_that_began_in_it(depth):
+    async def main():
+        async with session.aio.exclusive():
+            tasks = await begin_swap(session, model, may_go := threading.Event())
+            asyncio.get_running_loop().call_later(0.2, may_go.set)
+        answer = await other.aio.call(versions, model)
+        await asyncio.gather(*tasks)
+        return await answer.aio.get()
+
+    with oarlock.Session(2, depth=depth) as session:
+        model, other = session.put({"version": 1}), session.stream()
+        assert asyncio.run(main()) == [2, 2]
+
+
+@pytest.mark.parametrize("how", ["a block that cannot wait", "a call that is cancelled"])
+def test_a_block_that_ends_without_one_of_its_calls_serves_no_mixture(how):
+    async def main():
+        may_go = threading.Event()
+        if how == "a block that cannot wait":
+            with session.exclusive():
+                tasks = await begin_swap(session, model, may_go)
+        else:
+            with pytest.raises(oarlock.Refused, match="await it inside"):
+                async with session.aio.exclusive():
+                    tasks = await begin_swap(session, model, may_go)
+                    asyncio.get_running_loop().call_soon(tasks[1].cancel)
+                    asyncio.get_running_loop().call_later(0.2, may_go.set)
+        try:
+            with pytest.raises(oarlock.CollectiveMismatch, match="half of a change"):
+                await (await other.aio.call(versions, model)).aio.get()
+        finally:
+            may_go.set()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    with oarlock.Session(2) as session:
+        model, other = session.put({"version": 1}), session.stream()
+        asyncio.run(main())
+
+
+def test_a_task_that_never_stops_calling_neither_keeps_a_block_open_nor_loses_its_order():
+    async def stream_numbers():
+        calls = []
+        while not has_ended:
+            calls.append(asyncio.create_task(note(len(calls))))
+            await (calls[-3] if len(calls) > 2 else asyncio.sleep(0))
+        await asyncio.gather(note(len(calls)), *calls)
+        return len(calls) + 1
+
+    def note(number):
+        return session.aio.send(lambda log, x: log.append(int(x[0])), log, np.full(1 << 18, number))
+
+    async def main():
+        async with session.aio.exclusive():
+            streaming = asyncio.create_task(stream_numbers())
+            await asyncio.sleep(0.05)
+        has_ended.append(True)
+        return await streaming
+
+    with oarlock.Session(1) as session:
+        log, has_ended = session.put([]), []
+        count = asyncio.run(main())
+        assert log.get() == list(range(count))
