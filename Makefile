@@ -36,15 +36,19 @@ build/0.7.0/installed:
 	touch $@
 
 # A copy of the package with instrumented C. Python's own allocator would hide overruns of small objects.
-# Tests that bound memory are left out, because the sanitizer holds on to what is freed.
+# The sanitizer holds on to $(1) MB of what is freed, which tests that bound memory cannot allow.
+sanitized = LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
+	ASAN_OPTIONS=detect_leaks=0:allocator_may_return_null=1:quarantine_size_mb=$(1) \
+	PYTHONMALLOC=malloc PYTHONPATH=$(CURDIR)/build/sanitize/lib $(BIN)/pytest -q
+
 sanitize: install
 	rm -rf build/sanitize
 	CFLAGS='-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-wrapv' LDFLAGS=-fsanitize=address,undefined \
 		$(BIN)/python setup.py --quiet build --build-base build/sanitize --build-lib build/sanitize/lib
-	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
-		ASAN_OPTIONS=detect_leaks=0:allocator_may_return_null=1 PYTHONMALLOC=malloc PYTHONPATH=$(CURDIR)/build/sanitize/lib \
-		$(BIN)/pytest -q -n auto -k 'not 512_mb and not 200_000' tests/collectives tests/commands tests/io/test_frames.py \
+	$(call sanitized,256) -n auto -k 'not 512_mb and not 200_000 and not abandoned_gets_are_freed' \
+		tests/collectives tests/commands tests/io/test_frames.py \
 		tests/io/test_tls.py tests/io/test_tls_streams.py tests/io/test_tls_takeover.py tests/io/test_damaged_handshakes.py \
 		tests/transfer/test_chunks.py tests/codec/test_repeats.py
+	$(call sanitized,0) -k abandoned_gets_are_freed tests/commands
 
 include $(wildcard */rules.mk)
