@@ -21,4 +21,4 @@ Python, too, runs no exit handlers and flushes nothing when torchrun's SIGTERM e
 
 If a native call keeps the GIL, files are not flushed either. Their buffers are private to objects that need the GIL, and a worker cannot be given unbounded time. The only other way is to take buffering away from every file.
 
-**Tests.** tests/host/test_last_writes.py, with an expected failure for each of the two.
+**Tests.** tests/host/test_last_writes.py, where `test_a_survivor_that_stays_in_its_command_runs_its_exit_handlers` and `test_a_survivor_whose_native_call_keeps_the_gil_flushes_its_files` are expected failures.

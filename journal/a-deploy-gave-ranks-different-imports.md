@@ -6,7 +6,7 @@
 
 **Cause.** Only `preload` compared versions.
 
-**Fix.** The first rank to import a file records its digest in the store. Another rank that finds other contents raises `ImportError`, if they share a host, or if only one's file, or a link to it, has changed since its worker began.
+**Fix.** The first rank to import a file records its digest in the store. Another rank that finds other contents raises `Refused`, if they share a host, or if either's file, or a link to it, has changed since its worker began.
 Hosts whose files differed all along are left alone, and so is `importlib.reload`. Refusing every file that is newer than the session needs no store, but would stop a notebook from importing what it has just written.
 
 The first version also recorded imports that failed, so a mended `SyntaxError` was refused as another version. An independent check of the fix, run by a model, found that. A count of ranks now lets the last failure take the record back.
@@ -18,10 +18,21 @@ An independent check of this fix, run by a model, found that a package could be 
 It also imported a package while pip was still unpacking it, and had written no record. While a record is missing, new files that no record lists are now refused. A first try passed its test, and failed with real pip, which only renames the old record.
 The next compared a file's time of change with the records' of modification, and so refused untouched files from an archive. And 3 of 13 repeats of a test showed that a worker could note the records after `Session()` had returned.
 
-**Still open.** A package that is missing in the middle of its upgrade looks like an optional one that was never there. One that is new in the generation has no first record to miss. Neither fix was tried.
-Files in Python's own folders that change with no such record are not compared, nor is one that `spec_from_file_location` loads, which asks no finder. Nor are two hosts' files that are both new, or anything while the store is full or out of reach. A data file that a program opens cannot be told from one that is meant to change,
-such as new weights, so no fix is known for those. `py_modules` covers both for the program's own packages.
+**Four gaps that were closed later,** all found by reading:
 
-**Cost.** Two store calls, and two keys, for each of the program's own modules that a worker imports. Two `stat`s for each of a library's.
+- A rank took its fallback for a package that pip had just removed. It also did so for a changed file, since that refusal was an `ImportError`. A failed search is now refused if its place held a package at the start, or if the store shows that a rank has imported it.
+  With real pip, a rank's search found nothing 295 to 849 times in each of three upgrades, and with the fix never.
+- A package that is new in the generation had no first record to miss. Its files are now compared through the store, as the program's own are.
+- A full store turned the comparison off. These keys now have 32 MiB past the limit, and beyond that the import is refused.
+- Two hosts that had each got a different new version were taken for hosts that generate their own settings. That guess permitted, so both are now refused, and the error names `runpy.run_path` for the second.
+
+The loop with real pip then found a fifth. A rank that had read a new `RECORD` before pip finished it kept that list for good, and so imported the new version. A changed record is now read again, and one that ends within a line counts as missing.
+
+**Still open.** A data file that a program opens cannot be told from one that is meant to change, such as new weights, so no fix is known. A module that `spec_from_file_location` loads is such a file, and asks no finder.
+Files that were in Python's own folders at the start, and change with no record, are not compared: that takes the thousands of round trips. The test is `test_ranks_do_not_mix_two_versions_of_a_data_file`.
+A rank that finds no module and keeps a fallback makes the same imports as one that checks for a package before installing it: `test_ranks_do_not_mix_a_fallback_with_a_module_that_came_later`. `py_modules` covers these for the program's own packages.
+
+**Cost.** Two store calls, and two keys, for each of the program's own or newly installed modules that a worker imports. Two `stat`s for each of a library's.
+An import that fails took 0.6 ms in place of 0.13, in one run on a loaded machine. Where its folders have changed it also asks the store, and took 1.2 to 1.8 ms.
 
 **Tests.** tests/host/test_deploys.py.

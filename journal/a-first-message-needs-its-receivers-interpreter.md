@@ -25,7 +25,8 @@ And each message dialled and waited anew, which put a hang's error off to 40 s.
 - Buffering in the sender. Its own next hold would then keep the value from a receiver that waits, and get a sound link blamed.
 - Completing the first connection. Its bytes could then overtake hellos that were still in the relay's queue.
 - Showing every dial as a wait for its peer. Two members that open a slow link would look like a cycle.
+- Judging a message that a buffer would take as a larger one is judged. A healthy receiver that keeps its GIL for 8 s would then end the generation, only under TLS.
 
-**Tests.** The two on a first message in tests/io/test_tls_slow_peers.py, and test_tls_held_receivers.py.
+**Tests.** The two on a first message in tests/io/test_tls_slow_peers.py, and test_tls_held_receivers.py. What stays open is `test_a_first_message_that_fits_a_links_buffer_does_not_wait_for_its_receivers_gil`.
 
 **Cost.** While the GIL stays held, the first message takes a second, and each takes a connection. A hang's error is later by that time. Open links cost nothing more.

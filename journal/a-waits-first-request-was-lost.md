@@ -24,6 +24,6 @@ Adding the first round trip to the age was tried. One rank deleted a key, and af
 No version can close it. The caller's thread may lose its core as it enters `wait`, before it has read any clock, and the key may come and go meanwhile. Nothing then differs from a call that began later.
 So a wait takes effect at some moment during the call, as every other request does.
 
-**Tests.** `test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_come`, and for the rest an expected failure in tests/store/test_open_store.py.
+**Tests.** `test_a_wait_whose_first_request_was_lost_never_says_that_its_key_did_not_come`, and for the rest the expected failure `test_a_wait_sees_a_key_that_came_and_went_within_one_trip_of_a_slow_link`.
 
 **Cost.** A field in the request, and about 80 bytes for each deleted key that the store remembers.

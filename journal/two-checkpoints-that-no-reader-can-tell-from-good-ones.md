@@ -1,6 +1,6 @@
 # Two checkpoints that no reader can tell from good ones
 
-Both are open, with expected failures in `tests/transfer/test_open_checkpoints.py`.
+Both are open, with the expected failures `test_a_download_with_a_short_gap_and_no_digest_is_refused` and `test_scales_that_were_reordered_for_a_kernel_go_with_their_rows`.
 
 **A damaged download with no digest** loads if its gap is short, covers whole tensors or ends as real zeros might. A review of the manual's caveats, run by a model, found that 0.7.0 had dropped this from its known issues with no fix.
 

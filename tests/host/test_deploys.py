@@ -3,6 +3,7 @@
 import contextlib
 import importlib.util
 import os
+import shutil
 import sys
 import sysconfig
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 import oarlock
+from tests.support import sessions as rig
 
 
 @pytest.fixture
@@ -103,9 +105,10 @@ def install(tmp_path, monkeypatch):
             old.rename(folder / f"~{old.name[1:]}")
         (folder / f"{name}.py").write_text(f"SCALE = {scale}\n")
         if not version:
-            return
+            return folder
         (records := folder / f"{name}-{version}.dist-info").mkdir()
         (records / "RECORD").write_text(f"{name}.py,sha256={scale},\r\n")
+        return folder
 
     return install
 
@@ -149,10 +152,97 @@ def test_removing_a_package_refuses_no_other_that_came_from_an_archive(install, 
         assert session.call(scale).gather() == [100, 100]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first records are missed once gone")
 def test_ranks_do_not_mix_a_new_package_while_it_is_being_upgraded(install):
     with oarlock.Session(2) as session, contextlib.suppress(oarlock.CommandError):
         install("layer", "1.0", 1)
         session.on(0).call(scale).get()
         install("layer", None, 100)
         assert len(set(session.call(scale).gather())) == 1
+
+
+def scale_or_fallback(name="layer"):
+    try:
+        return getattr(importlib.import_module(name), "SCALE", 0)
+    except ImportError:
+        return 0
+
+
+def assert_second_rank_is_refused(session, deploy, name="layer"):
+    assert session.on(0).call(scale_or_fallback, name).get() == 1
+    deploy()
+    with pytest.raises(oarlock.CommandError, match=r"Refused.*restart\(\)"):
+        session.on(1).call(scale_or_fallback, name).get()
+
+
+def remove(current):
+    (current / "layer.py").unlink()
+
+
+@pytest.mark.parametrize("deploy", [edit, remove, Path.unlink])
+def test_a_rank_takes_no_fallback_for_a_module_that_another_has(current, deploy):
+    with oarlock.Session(2) as session:
+        assert_second_rank_is_refused(session, lambda: deploy(current))
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+@pytest.mark.parametrize("missing", ["pack", "pack/__init__.py", "pack/fast.py"])
+def test_a_rank_takes_no_fallback_while_pip_is_upgrading(install, is_new, missing):
+    def unpack():
+        (folder / "pack").mkdir()
+        (folder / "pack/__init__.py").touch()
+        (folder / "pack/fast.py").write_text("SCALE = 1")
+
+    def begin_upgrade():
+        install("layer", None, 100)
+        (folder / "pack").rename(folder / "~ack")
+        unpack()
+        (shutil.rmtree if missing == "pack" else os.unlink)(folder / missing)
+
+    folder = install("other", "1.0", 1)
+    if not is_new:
+        unpack(), install("layer", "1.0", 1)
+    with oarlock.Session(2) as session:
+        if is_new:
+            unpack(), install("layer", "1.0", 1)
+        if missing == "pack/fast.py":
+            assert session.call(scale_or_fallback, "pack.absent").gather() == [0, 0]
+        assert_second_rank_is_refused(session, begin_upgrade, "pack.fast")
+        assert session.call(scale_or_fallback, "absent").gather() == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a check before an installation")
+def test_ranks_do_not_mix_a_fallback_with_a_module_that_came_later(install):
+    def load(cache):
+        return cache.setdefault("scale", scale_or_fallback())
+
+    with oarlock.Session(2) as session:
+        session.on(0).call(load, cache := session.put({})).get()
+        install("layer", "1.0", 1)
+        assert len(set(session.call(load, cache).gather())) == 1
+
+
+def test_two_hosts_that_both_got_new_versions_do_not_mix_them(current):
+    with rig.open_session(2, (1, 1)) as session:
+        session.call(lambda: sys.path.insert(0, str(current))).gather()
+        (current / "layer.py").write_text("SCALE = +1\n")
+        assert_second_rank_is_refused(session, lambda: edit(current))
+
+
+def test_ranks_import_and_compare_while_the_store_is_full(current):
+    with oarlock.Session(2) as session:
+        for size_bytes in (8 << 20, 1 << 18, 1 << 13, 0):
+            with contextlib.suppress(oarlock.Refused):
+                while True:
+                    session.store.set(os.urandom(8).hex(), bytes(size_bytes))
+        assert_second_rank_is_refused(session, lambda: edit(current))
+
+
+def test_a_record_that_is_half_written_hides_no_upgrade(install):
+    install("layer", "1.0", 1)
+    with oarlock.Session(2) as session:
+        assert session.on(0).call(scale).get() == 1
+        record = install("layer", "2.0", 100) / "layer-2.0.dist-info/RECORD"
+        for text in ("", "lay", record.read_text()):
+            record.write_text(text)
+            with pytest.raises(oarlock.CommandError, match="layer has been installed anew"):
+                session.on(1).call(scale).get()

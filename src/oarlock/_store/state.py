@@ -28,6 +28,8 @@ Reply: TypeAlias = tuple[int, bytes]
 _encode = msgspec.msgpack.Encoder().encode
 _COUNTER = re.compile(rb"-?[0-9]{1,19}")
 _KEY_OVERHEAD_BYTES = 200
+_IMPORTS_BYTES = 32 << 20
+"""Room past the limit, so that workers can import while the store is full."""
 _SMALL_REPLY_BYTES = 256
 _WRITES = frozenset(p.Write.__subclasses__())
 _LEAST_COUNT, _GREATEST_COUNT = p.COUNTER_RANGE[0], p.COUNTER_RANGE[-1]
@@ -209,7 +211,7 @@ class State:
                 )
             old = values.get(key)
             total_bytes += len(value) + (_key_bytes(key) if old is None else -len(old))
-        if total_bytes > self._limits.stored_bytes:
+        if total_bytes > self._limits.stored_bytes and not self._may_exceed_limit(items, total_bytes):
             raise Refused(f"the store is full: its limit is {self._limits.stored_bytes} bytes")
         self.stored_bytes = total_bytes
         for key, value in items:
@@ -220,6 +222,12 @@ class State:
                 waiter = self._waiters[client]
                 waiter.seen[waiter.index] = True
                 self._release(client)
+
+    def _may_exceed_limit(self, items: Iterable[tuple[str, bytes]], total_bytes: int) -> bool:
+        are_imports = all(key.startswith(p.UNCOUNTED) for key, _ in items)
+        return total_bytes <= (
+            self._limits.stored_bytes + _IMPORTS_BYTES if are_imports else self.stored_bytes
+        )
 
     def _add(self, request: p.Add) -> int:
         key, (known_text, total) = request.key, self._last_counter

@@ -1,7 +1,8 @@
 """Keeps the ranks of a generation from importing two versions of a file that a deploy replaces.
 
-The first rank to import a file records it in the store. Python's own folders are left to upgrades.py, since a
-round trip for each of a library's thousands of modules would hold up every start.
+The first rank to import a file records it in the store. What was installed before the start is left to
+upgrades.py, since a round trip for each of a library's thousands of modules would hold up every start.
+A refusal is no `ImportError`, which libraries take to mean that an optional package is missing.
 """
 
 from __future__ import annotations
@@ -26,11 +27,14 @@ from oarlock._os.file_changes import has_changed_since
 from oarlock._protocol.module_commands import digest_of, is_preloading
 from oarlock._store.client import Store
 from oarlock._store.protocol import UNCOUNTED
-from oarlock._worker.upgrades import Upgrades, name_of
-from oarlock.errors import OarlockError, Refused
+from oarlock._worker.upgrades import Upgrades, place_of
+from oarlock.errors import ChannelError, OarlockError, Refused, SessionEnded
 
 _TICK_S = 2
 """The coarsest of file systems' clocks."""
+_REMEDY = "Call restart() to give all ranks the same, or send the module with py_modules"
+_NO_STORE = SessionEnded, ChannelError
+"""Exit handlers import too."""
 
 
 class _Hook(partial[None]):
@@ -45,11 +49,11 @@ class ImportVersions:
 
     def __init__(self, store: Store, rank: int, host: str) -> None:
         self._host, self._imported = host, set[str]()
-        self._new_packages: dict[str, bytes] = {}
         self._store, self._rank, self._pid, self._began_s = store, rank, os.getpid(), time.time() - _TICK_S
         folders = *site.getsitepackages(), site.getusersitepackages()
         own = os.path.dirname(os.__file__), Path(__file__).parents[1]
-        self._installed, self._upgrades = tuple(f"{each}/" for each in (*folders, *own)), Upgrades(folders)
+        self._installed = tuple(f"{each}/" for each in (*folders, *own))
+        self._upgrades, self._new_packages = Upgrades(folders, self._is_second), dict[str, bytes]()
 
     def install(self) -> None:
         sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
@@ -62,37 +66,43 @@ class ImportVersions:
             return None
         if is_preloading():
             return None
-        self._refuse_if_upgraded(name, path)
-        if path and all(each.startswith(self._installed) for each in path):
+        top, upgrades = name.partition(".")[0], self._upgrades
+        is_runtimes = top == "oarlock" or top in sys.stdlib_module_names
+        has_installed = not is_runtimes and upgrades.look()
+        if not has_installed and path and all(each.startswith(self._installed) for each in path):
             return None
-        spec = PathFinder.find_spec(name, path)
-        if not (spec and spec.origin and os.path.isfile(spec.origin)) or spec.origin.startswith(
-            self._installed
-        ):
+        if not ((spec := PathFinder.find_spec(name, path)) and (file := spec.origin)):
+            if not is_runtimes:
+                self._check_absence(name, sys.path if path is None else path, has_installed)
             return None
-        if spec.origin not in self._imported:
-            vars(spec.loader)["exec_module"] = _Hook(self._execute, spec.loader, spec.origin)
+        _refuse_upgrade(upgrades.behind_file(file) if has_installed else "", name)
+        is_old = file.startswith(self._installed) and not (has_installed and upgrades.is_new(file))
+        if is_old or not os.path.isfile(file):
+            return None
+        if place_of(file) not in self._imported:
+            vars(spec.loader)["exec_module"] = _Hook(self._execute, spec.loader, file)
         return spec
 
-    def _refuse_if_upgraded(self, name: str, path: Sequence[str] | None) -> None:
-        """Not with `ImportError`, which libraries take to mean that an optional package is missing."""
-        top = name.partition(".")[0]
-        if top == "oarlock" or top in sys.stdlib_module_names:
-            return
-        files, removed = self._upgrades.files(), self._upgrades.removed
-        if (files or removed) and (spec := PathFinder.find_spec(name, path)) and (file := spec.origin):
-            records = files.get(file)
-            if self._is_second(records) if records else removed and self._upgrades.may_be_unpacking(file):
-                raise Refused(
-                    f"{name_of(records or removed[0])} has been installed anew during this session, and "
-                    f"ranks may have imported the earlier {name}. Call restart() to give them all the new one"
-                )
+    def _check_absence(self, name: str, path: Sequence[str], has_installed: bool) -> None:
+        """Where one rank has imported a module, another must not take its fallback."""
+        for folder in path:
+            with contextlib.suppress(*_NO_STORE, OSError, TypeError):  # `sys.path` may hold anything.
+                place = os.path.join(os.path.abspath(folder), name.rpartition(".")[2])
+                if place in self._imported or (place.startswith(self._installed) and not has_installed):
+                    continue
+                _refuse_upgrade(self._upgrades.behind_absence(place) if has_installed else "", name)
+                if self._may_have_gone(place) and self._store.check([_key_of(place)]):
+                    raise Refused(
+                        f"{place} has gone during this session, and another rank has imported it. {_REMEDY}"
+                    )
 
-    def _is_second(self, records: str) -> bool:
+    def _may_have_gone(self, place: str) -> bool:
+        folders = [each for each in Path(place).parents if each.exists()]
+        return folders[0].stat().st_ctime >= self._began_s or has_changed_since(self._began_s, folders)
+
+    def _is_second(self, package: str, records: str) -> bool:
         """Of a package that is new in this generation, the first version that any rank imports counts."""
-        if self._upgrades.had(package := name_of(records)):
-            return True
-        with contextlib.suppress(OarlockError, OSError):
+        with contextlib.suppress(*_NO_STORE, OSError):
             own = xxh3_64_hexdigest(Path(records, "RECORD").read_bytes()).encode()
             if not (first := self._new_packages.get(package)):
                 first = self._store.compare_set(f"{UNCOUNTED}{package}@{self._host}", None, own)[1] or own
@@ -103,14 +113,13 @@ class ImportVersions:
     def _execute(self, loader: Any, file: str, module: ModuleType) -> None:
         """A version counts only while some rank's import of it has not failed."""
         vars(loader).pop("exec_module", None)
-        place = file.removesuffix(".py").removesuffix("/__init__")
-        key, is_counted = f"{UNCOUNTED}{xxh3_64_hexdigest(os.fsencode(place))}", False
+        key, is_counted = _key_of(place := place_of(file)), False
         try:
-            with contextlib.suppress(OarlockError, OSError):  # Exit handlers import too.
+            with contextlib.suppress(*_NO_STORE):
                 is_counted = bool(self._store.add(f"{key}/ranks", 1))
                 self._compare(key, file)
             loader.exec_module(module)
-            self._imported.add(file)
+            self._imported.add(place)
         except Exception:
             with contextlib.suppress(OarlockError, OSError):
                 if is_counted and not self._store.add(f"{key}/ranks", -1):
@@ -118,14 +127,28 @@ class ImportVersions:
             raise
 
     def _compare(self, key: str, file: str) -> None:
-        """Hosts may have had different files all along, or each have made its own, such as its settings."""
-        digest, is_new = digest_of(file), has_changed_since(self._began_s, [Path(file), *Path(file).parents])
+        """Hosts may have had different files all along, such as their settings."""
+        digest, is_new = digest_of(file), True
+        with contextlib.suppress(OSError):
+            is_new = has_changed_since(self._began_s, [Path(file), *Path(file).parents])
         own = msgspec.json.encode((digest, is_new, self._rank, self._host))
         first_digest, was_new, rank, host = msgspec.json.decode(
             self._store.compare_set(key, None, own)[1] or own
         )
-        if digest != first_digest and (host == self._host or is_new != was_new):
-            raise ImportError(
+        if digest != first_digest and (host == self._host or is_new or was_new):
+            raise Refused(
                 f"{file} has changed during this session, and rank {rank} has imported another version. "
-                "Call restart() to give all ranks the new one, or send the module with py_modules"
+                f"{_REMEDY}. If each host is meant to have its own, load it with runpy.run_path()"
             )
+
+
+def _key_of(place: str) -> str:
+    return f"{UNCOUNTED}{xxh3_64_hexdigest(os.fsencode(os.path.normpath(place)))}"
+
+
+def _refuse_upgrade(package: str, module: str) -> None:
+    if package:
+        raise Refused(
+            f"{package} has been installed anew or removed during this session, and ranks may have imported "
+            f"the earlier {module}. Call restart() to give them all the same"
+        )

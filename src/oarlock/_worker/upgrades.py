@@ -4,53 +4,88 @@ from __future__ import annotations
 
 import contextlib
 import csv
-import fnmatch
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from importlib.machinery import all_suffixes
+from pathlib import Path
 
 
 class Upgrades:
     """Watches the records that installers keep in `folders`. It compares no time with a clock."""
 
-    def __init__(self, folders: Iterable[str]) -> None:
-        self._folders = list(folders)
-        self._seen, self._first, self._files = self._times(), self._records(), dict[str, str]()
+    def __init__(self, folders: Iterable[str], is_second: Callable[[str, str], bool]) -> None:
+        """`is_second` judges a package that was not there at the start, given its name and its records."""
+        self._folders, self._is_second = tuple(folders), is_second
+        self._seen = self._first_times = self._times()
+        self._first_entries = self._entries()
+        self._first = _records_among(self._first_entries)
         self._began_ns = max(map(_changed_ns, [*self._folders, *(f"{each}/RECORD" for each in self._first)]))
-        self.removed: list[str] = []
-        """The records of packages that have none now. An upgrade begins by removing them."""
+        self._changed: dict[str, tuple[int, int]] = {}
+        self._files: dict[str, str] = {}
+        """Those that have been installed since the start, each with its package's folder of records."""
+        self._removed: list[str] = []
+        """The packages that have no records now. An upgrade begins by removing them."""
+        self._gone: set[str] = set()
+        """The paths of top-level modules, without their suffixes."""
 
-    def _times(self) -> list[int]:
-        return [_modified_ns(each) for each in self._folders]
+    def _times(self) -> list[tuple[int, int]]:
+        return [_time_and_size(each) for each in self._folders]
 
-    def _records(self) -> dict[str, int]:
-        found = dict[str, int]()
+    def _entries(self) -> set[str]:
+        found = set[str]()
         for folder in self._folders:
             with contextlib.suppress(OSError):
-                # pip sets old records aside under a name that begins with a tilde.
-                paths = [f"{folder}/{each}" for each in fnmatch.filter(os.listdir(folder), "[!~]*.dist-info")]
-                found |= {each: _modified_ns(f"{each}/RECORD") for each in paths}
+                # pip sets old files aside under a name that begins with a tilde.
+                found |= {f"{folder}/{each}" for each in os.listdir(folder) if not each.startswith("~")}
         return found
 
-    def files(self) -> dict[str, str]:
-        """Those that have been installed since the start, each with the folder of its package's records."""
-        if (times := self._times()) != self._seen:
-            files, records = dict[str, str](), self._records()
-            changed = {path: at_ns for path, at_ns in records.items() if at_ns != self._first.get(path)}
+    def look(self) -> bool:
+        """Returns whether anything has been installed or removed since the start."""
+        times = self._times()
+        if times != self._seen or _records_among(self._changed) != self._changed:
+            files, records = dict[str, str](), _records_among(entries := self._entries())
+            changed = {path: state for path, state in records.items() if state != self._first.get(path)}
+            whole = set(map(_name_of, records.keys() - changed.keys()))
             for path in changed:
-                files |= dict.fromkeys(_listed_in(path), path)
-            whole = {name_of(path) for path, at_ns in records.items() if at_ns}
-            self.removed = [
-                path for path, at_ns in self._first.items() if at_ns and name_of(path) not in whole
-            ]
-            # An installer writes its record last.
-            self._files, self._seen = files, times if all(changed.values()) else []
-        return self._files
+                if listed := _listed_in(path):
+                    files |= dict.fromkeys(listed, path)
+                    whole.add(_name_of(path))
+            self._removed = sorted(set(map(_name_of, self._first)) - whole)
+            self._gone = set(map(place_of, self._first_entries)) - set(map(place_of, entries))
+            self._files, self._changed, self._seen = files, changed, times
+        return times != self._first_times
 
-    def may_be_unpacking(self, file: str) -> bool:
-        return file.startswith((*self._folders,)) and _changed_ns(file) > self._began_ns
+    def is_new(self, path: str) -> bool:
+        """It may also have been linked into another environment, or have gone."""
+        return path.startswith(self._folders) and not 0 < _changed_ns(path) <= self._began_ns
 
-    def had(self, package: str) -> bool:
-        return package in map(name_of, self._first)
+    def behind_file(self, file: str) -> str:
+        """The package whose upgrade may have written it, if any."""
+        if not (records := self._files.get(file)):
+            return self._removed[0] if self._removed and self.is_new(file) else ""
+        package = _name_of(records)
+        return package if package in map(_name_of, self._first) or self._is_second(package, records) else ""
+
+    def behind_absence(self, place: str) -> str:
+        """The package whose upgrade may be why there is no module at `place`, if any."""
+        folder, name = os.path.split(place)
+        if place in self._gone:
+            return name
+        if os.path.isdir(place):  # It may have yet to get its `__init__.py`.
+            return self.behind_file(place)
+        if folder in self._folders:
+            return ""
+        return self.behind_file(file if os.path.exists(file := f"{folder}/__init__.py") else folder)
+
+
+def place_of(file: str) -> str:
+    """The same path for a module, whether it is a source file, a native one or a package."""
+    suffix = max(filter(file.endswith, all_suffixes()), key=len, default="")
+    return file.removesuffix(suffix).removesuffix("/__init__")
+
+
+def _records_among(paths: Iterable[str]) -> dict[str, tuple[int, int]]:
+    return {each: _time_and_size(f"{each}/RECORD") for each in paths if each.endswith(".dist-info")}
 
 
 def _changed_ns(path: str) -> int:
@@ -59,20 +94,19 @@ def _changed_ns(path: str) -> int:
     return 0
 
 
-def _modified_ns(path: str) -> int:
-    try:
-        return os.stat(path).st_mtime_ns
-    except OSError:
-        return 0
+def _time_and_size(path: str) -> tuple[int, int]:
+    with contextlib.suppress(OSError):
+        return (status := os.stat(path)).st_mtime_ns, status.st_size
+    return 0, 0
 
 
-def name_of(path: str) -> str:
+def _name_of(path: str) -> str:
     return os.path.basename(path).partition("-")[0].lower().replace(".", "_")
 
 
 def _listed_in(path: str) -> list[str]:
-    try:
-        with open(f"{path}/RECORD", encoding="utf-8", errors="surrogateescape", newline="") as record:
-            return [f"{os.path.dirname(path)}/{row[0]}" for row in csv.reader(record) if row]
-    except OSError:
-        return []
+    """Nothing while the record is missing or ends within a line. An installer writes it last."""
+    with contextlib.suppress(OSError):
+        if (text := Path(path, "RECORD").read_text("utf-8", "surrogateescape")).endswith(("\n", ",,")):
+            return [f"{os.path.dirname(path)}/{row[0]}" for row in csv.reader(text.split("\n")) if row]
+    return []
