@@ -637,6 +637,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Equal parts made all their hosts peers](equal-parts-made-all-hosts-peers.md) | Holders keep in touch in small groups. |
 | [A marker's name was guessed, and it became another](a-markers-name-was-guessed.md) | A nearby word, or a variable, passed for its name. |
 | [A search that was cut short named a marker](a-search-that-was-cut-short-named-a-marker.md) | The routes that it had found passed for all of them. |
+| [A module's marker was restored as a stranger](a-modules-marker-was-restored-as-a-stranger.md) | Only the controller named markers. |
 | [The search for a marker stopped renewals](a-search-for-a-marker-stopped-renewals.md) | It visited all of a script's data. |
 | [A stall before a cut lost a supervisor's weights](a-stall-before-a-cut-lost-a-supervisors-weights.md) | Hanging up on a silent agent looked like the program's end. |
 | [A marker in a namespace was restored as a stranger](a-marker-in-a-namespace-was-a-stranger.md) | The search for its names entered too few kinds of object. |

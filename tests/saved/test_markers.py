@@ -6,11 +6,13 @@ import types
 
 import pytest
 
+import oarlock
 from oarlock._controller.saved import routes
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.contents import Contents
 from tests.support.sessions import run
 
+PADDING = object()
 START = """
 import functools, pickle, sys, oarlock
 from types import SimpleNamespace as Holder
@@ -138,3 +140,18 @@ def test_a_renewal_passes_saves_that_wait_for_their_searches(local, monkeypatch)
     local.call(int).get()
     all_are_taken.set()
     assert all(each.result(60).release() for each in futures) and answered[80]
+
+
+def with_padding():
+    return [1, PADDING, object()]
+
+
+def find_padding(value):
+    return [each is PADDING for each in value]
+
+
+def test_new_workers_get_their_own_modules_marker():
+    with oarlock.Session(2) as session:
+        saved = session.save(session.call(with_padding)).result(60)
+        with session.restart() as session:
+            assert session.call(find_padding, session.restore(saved)).gather() == [[False, True, False]] * 2

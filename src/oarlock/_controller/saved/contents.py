@@ -14,12 +14,12 @@ from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 from oarlock._codec.classes import registry
-from oarlock._codec.identity import all_classes, marker_known_as
+from oarlock._codec.identity import all_classes
 from oarlock._codec.names import name_of
 from oarlock._codec.sent_modules import fields_of
 from oarlock._codec.stored import FORMAT, PYTHON, check_format, check_python, class_name
 from oarlock._codec.stored_format1 import StoredClass
-from oarlock._controller.saved.markers import assigned_in, routes_to_markers, spelled
+from oarlock._controller.saved.markers import assigned_in, in_use, routes_to_markers, spelled
 from oarlock._controller.saved.routes import Route, Routes, TooMuchData, follow, lately, places_of
 
 _REMEDY = "Define it at the top of the script, or in a module that workers import, such as one of py_modules"
@@ -39,9 +39,17 @@ class Contents(NamedTuple):
     """Each has a name, a uid in the saving program, and fields."""
     routes: tuple[tuple[bytes, Route], ...] = ()
     """By uid, to its markers, and to classes that their names do not lead to. A class may have ()."""
+    imported: tuple[tuple[bytes, str], ...] = ()
+    """By uid, the names of markers that workers have from their own modules."""
 
     @classmethod
-    def of(cls, classes: Iterable[tuple[str, bytes]], markers: Iterable[bytes], has_code: bool) -> Contents:
+    def of(
+        cls,
+        classes: Iterable[tuple[str, bytes]],
+        markers: set[bytes],
+        imported: dict[bytes, str],
+        has_code: bool,
+    ) -> Contents:
         """From the names and uids that workers found. Raises `TypeError` if no program could supply one."""
         found: dict[str, tuple[bytes, type]] = {}
         for name, uid in classes:
@@ -56,7 +64,7 @@ class Contents(NamedTuple):
                 )
         unnamed = {uid: own for name, (uid, own) in found.items() if _at_path(name) is not own}
         _unnamed.update(unnamed)
-        modules, known = _modules(found), {id(each): uid for uid in markers if (each := marker_known_as(uid))}
+        modules, known = _modules(found), in_use(markers - imported.keys())
         roots = modules | {name: own for name, (uid, own) in found.items() if uid in unnamed}
         routes = lately(frozenset([*unnamed, *roots]), lambda: _routes_to_classes(unnamed, modules))
         routes = routes + lately(
@@ -64,16 +72,16 @@ class Contents(NamedTuple):
         )
         _markers.update(dict(routes).keys() - unnamed.keys())
         described = tuple((name, uid, _fields(own)) for name, (uid, own) in found.items())
-        return cls(FORMAT, PYTHON * has_code, described, tuple(routes))
+        return cls(FORMAT, PYTHON * has_code, described, tuple(routes), (*imported.items(),))
 
     def supplied(self) -> dict[Any, Any]:
-        """This program's classes by name, and its markers by uid.
+        """This program's classes by name, and by uid its markers or their names in modules.
 
         Raises `TypeError` if a class is missing, or `ValueError` for another format or Python.
         """
         check_format(self.format)
         check_python(self.python or PYTHON)
-        classes, routes = dict[Any, Any](), dict(reversed(self.routes))
+        classes, routes = dict[Any, Any](self.imported), dict(reversed(self.routes))
         modules = _modules(name for name, *_ in self.classes)
         for name, uid, fields in self.classes:
             guess = _at_path(name) if routes.pop(uid, None) is None else self._on_routes(name, uid, modules)

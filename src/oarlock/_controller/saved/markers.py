@@ -11,16 +11,39 @@ import functools
 import inspect
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from types import ModuleType
 from typing import Any
 
 from oarlock._codec.attributes import state_of
-from oarlock._codec.identity import all_classes
-from oarlock._controller.saved.routes import Place, Route, Routes, TooMuchData, places_of, route_to_class
+from oarlock._codec.identity import all_classes, marker_known_as
+from oarlock._codec.names import is_importable
+from oarlock._controller.saved.routes import (
+    Place,
+    Route,
+    Routes,
+    TooMuchData,
+    lately,
+    places_of,
+    route_to_class,
+)
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 _REPEATERS = *_FUNCTIONS, ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
+
+
+def in_use(uids: Iterable[bytes]) -> dict[int, bytes]:
+    """Those whose markers this process still has, by their ids."""
+    return {id(each): uid for uid in uids if (each := marker_known_as(uid))}
+
+
+def imported(uids: Iterable[bytes]) -> list[tuple[bytes, str]]:
+    """On a worker, the names of those that its own modules have made."""
+    wanted = in_use(uids)
+    routes = lately(frozenset(wanted.values()), lambda: list(_names(wanted, {}))) if wanted else []
+    return [
+        (uid, f"{route[0]}:{spelled(route[1:])}") for uid, route in routes if is_importable(str(route[0]))
+    ]
 
 
 def routes_to_markers(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Routes:

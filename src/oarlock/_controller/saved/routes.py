@@ -46,12 +46,13 @@ class Place(NamedTuple):
 def lately(key: object, search: Callable[[], Routes]) -> Routes:
     """A result serves for several times as long as it took, so a burst of saves needs few searches."""
     began_s = time.monotonic()
-    for old in [each for each, (until_s, _) in _recent.items() if until_s < began_s]:
-        del _recent[old]
-    if key not in _recent:
-        found = search()
-        _recent[key] = began_s + _REUSE * (time.monotonic() - began_s), found
-    return _recent[key][1]
+    for old in [each for each, (until_s, _) in _recent.copy().items() if until_s < began_s]:
+        _recent.pop(old, None)
+    if recent := _recent.get(key):
+        return recent[1]
+    found = search()
+    _recent[key] = began_s + _REUSE * (time.monotonic() - began_s), found
+    return found
 
 
 def _variables_of(roots: Mapping[str, object]) -> dict[Route, object]:

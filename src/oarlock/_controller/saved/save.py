@@ -115,7 +115,8 @@ class Save:
             )
             classes = (one for each in taken for one in each.classes)
             markers = {uid for each in taken for uid in each.markers}
-            contents = Contents.of(classes, markers, any(each.has_code for each in taken))
+            imported = dict(one for each in taken for one in each.imported)
+            contents = Contents.of(classes, markers, imported, any(each.has_code for each in taken))
             home = self._saves.home()
         except Exception as error:
             self._give_up()
