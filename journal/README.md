@@ -736,6 +736,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A crashed replica lost its slots](a-crashed-replica-lost-its-slots.md) | The first search left out the shared host, and let go of all held slots as it failed. |
 | [A cut during a pending drain ended the service](a-cut-during-a-pending-drain.md) | A service that is down keeps its slots on draining hosts. |
 | [A cut gave a service's other slots away](a-cut-gave-away-a-services-slots.md) | A search asked for no place in line if the hosts that answered were too small. |
+| [A returning host went to a new session](a-returning-host-went-to-a-new-session.md) | Both searches kept dialling it, and the first to get through won. |
 | [A deadline counted the wrong waits](a-deadline-counted-the-wrong-waits.md) | The time before the line was judged by whether the call had been given to a thread. |
 | [A deploy gave ranks different versions of a module](a-deploy-gave-ranks-different-imports.md) | Only `preload` compared versions. |
 | [One firewalled host stopped a service for good](a-firewalled-host-stopped-a-service.md) | The store gives up on the controller before the controller gives up on the store, and that error names no host. |

@@ -8,6 +8,6 @@
 
 **Fix.** A recovery keeps its place unless every host has answered.
 
-**Cost.** If the silent host never returns, those slots stay idle until the recovery leaves the line. An independent check of this fix, run by a model, found them still closed to a new session after 30 s, and saw no bound.
+**Cost.** If the silent host never returns, those slots stay idle [for 30 s](a-service-that-could-not-fit-blocked-its-hosts.md). The host that was cut off needed [another fix](a-returning-host-went-to-a-new-session.md).
 
 **Test.** `test_a_service_keeps_its_place_on_its_other_host_while_one_is_silent`.

@@ -3,7 +3,7 @@
 import contextlib
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from types import SimpleNamespace
 
@@ -22,7 +22,18 @@ from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HINTS, Take
 from oarlock.bench.meters import process_tree
-from tests.support.fleet import check_serves, cli, hosts_of, signal_all, silent_hosts, status_of, until
+from tests.support.fleet import (
+    agent,
+    check_serves,
+    cli,
+    host_paused,
+    hosts_of,
+    kept_address,
+    signal_all,
+    silent_hosts,
+    status_of,
+    until,
+)
 
 
 @pytest.fixture
@@ -195,6 +206,40 @@ def test_a_session_that_lost_a_host_goes_before_an_earlier_new_one(is_supervised
         assert hosts_of(recovered.result()) == fleet.hosts[:1] * 2 and not new.done()
         (owner if is_supervised else recovered.result()).close()
         new.result().close()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+def test_a_new_session_leaves_a_host_that_returns_to_the_recovery_that_waits(fault, waiting, monkeypatch):
+    def fail_until_told(backoff):
+        backoff._until = float("inf") if Urgency.RECOVERY in waiting else 0
+
+    monkeypatch.setattr("oarlock._controller.supervision.backoff.Backoff.fail", fail_until_told)
+    monkeypatch.setattr("oarlock._controller.placement.fleet_view._RETURN_S", 600)
+    with contextlib.ExitStack() as stack:
+        enter = stack.enter_context
+        pool, address = enter(ThreadPoolExecutor(1)), enter(kept_address())
+        other, struck = enter(agent("--slots", "1")), enter(agent("--slots", "1", listen=address))
+        hosts = [other.host, struck.host]
+        enter(oarlock.Session(1, hosts=hosts[:1]))
+        supervisor = enter(oarlock.Supervisor(id, 1, hosts=hosts, placement_timeout_s=0.1, on_failure=id))
+        supervisor.current()
+        new = pool.submit(oarlock.Session, 1, hosts=hosts, placement_timeout_s=100)
+        until(lambda: waiting, 30)
+        with host_paused(struck.pid):
+            if fault == "crash":
+                signal_all(process_tree(struck.pid), signal.SIGKILL)
+            backoff = supervisor._scheduler._outage_backoff
+            until(lambda: not backoff.is_over, 60)
+        if fault == "crash":
+            enter(agent("--slots", "1", listen=address))
+        is_overtaken = bool(wait([new], 2).done)
+        backoff.reset()
+        until(lambda: supervisor.serving or new.done(), 60)
+        has_recovered = supervisor.serving
+        supervisor.close()
+        new.result().close()
+        assert has_recovered and not is_overtaken
 
 
 def test_a_standby_goes_after_a_later_new_session(fleet):

@@ -80,8 +80,13 @@ class _Reservation:
     def room(self):
         return self.slots + self.free
 
+    @property
+    def is_answering(self):
+        return self.open and not self._host.is_lost
+
     def poll(self):
         if self.open:
+            self.first_in_line = min((each.order for each in self._host.line if each.wanted), default=())
             self.free = left_for(self, self._host.free, self._host.line)
 
     def ask(self, request):

@@ -197,6 +197,7 @@ class Reservations:
             reservation.printed_bytes,
             namesakes=reservation.namesakes,
             set_aside=set_aside,
+            first_in_line=min((each.order for each in self if each.wanted), default=()),
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 

@@ -68,6 +68,8 @@ class Held(Struct, tag=True):
     """Other reservations with slots for a session of the same name, when this one last held none."""
     set_aside: int = 0
     """Unreserved slots that others, ahead in line, wait for. Before its first `Take`, these count as free."""
+    first_in_line: tuple[float, ...] = ()
+    """The lowest `order` of those that wait here."""
 
 
 class RankTimes(Struct):

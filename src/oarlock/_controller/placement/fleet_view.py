@@ -25,6 +25,8 @@ MOST_WATCHED = 256
 _TURN_LAPSES_S = 5.0
 _TRUSTED_S = 10.0
 """For this long, a host that had no room or did not answer is asked last, whatever a hint says."""
+_RETURN_S = 12.0
+"""For a recovery to reach a host after it was last found lost: the finder's dial, a back-off, and its own."""
 
 
 class _Turn(NamedTuple):
@@ -57,6 +59,8 @@ class FleetView:
         self.hinted_at: dict[str, float] = {}
         self.unreached_at: dict[str, float] = {}
         """These two are for the agents that keep hints."""
+        self.lost_at: dict[str, float] = {}
+        """When each last failed a dial, or had a reservation that was silent or closed."""
         self._silent: set[str] = set()
         self._news: dict[str, int] = {}
         self._turns: dict[object, _Turn] = {}
@@ -79,6 +83,9 @@ class FleetView:
 
     def seems_silent(self, host: str, now: float) -> bool:
         return host in self._silent and self.seems_useless(host, now)
+
+    def was_just_lost(self, host: str, now: float) -> bool:
+        return now < self.lost_at.get(host, -math.inf) + _RETURN_S
 
     def believe(self, hints: Mapping[str, int], hosts: Container[str], now: float) -> None:
         """Only the program's own list says which hosts may be dialled."""

@@ -118,7 +118,7 @@ class HostProbe:
             return False
         self.pending.discard(host)
         if isinstance(answer, Exception):
-            self.problems[host] = answer
+            self.problems[host], self.view.lost_at[host] = answer, time.monotonic()
             self.capacities.pop(host, None)
             return True
         self.problems.pop(host, None)
@@ -137,6 +137,12 @@ class HostProbe:
         """Blocks until `hosts` have all answered, or nobody has for `quiet_s`."""
         while self.hear(0 if self.pending.isdisjoint(hosts) else quiet_s):
             pass
+
+    def poll_offers(self) -> None:
+        for host, offer in self.offers.items():
+            offer.poll()
+            if not offer.is_answering:
+                self.view.lost_at[host] = time.monotonic()
 
     def give_up_on_pending(self) -> None:
         """They still count if they answer."""

@@ -185,9 +185,18 @@ class SlotSearch:
             capacities[host] = 0 if agent in self._left_out else min([probe.capacities[host], *caps])
         return capacities
 
+    def _left_to_recoveries(self) -> dict[str, int]:
+        """The free slots of hosts that have just returned, where those that wait may not be in line yet."""
+        offers, now = self._probe.offers, time.monotonic()
+        firsts = {each.first_in_line[0] for each in offers.values() if each.open and each.first_in_line}
+        if self._place.urgency is Urgency.RECOVERY or Urgency.RECOVERY not in firsts:
+            return {}
+        return {host: each.free for host, each in offers.items() if self._view.was_just_lost(host, now)}
+
     def _rooms(self) -> dict[str, int]:
-        offers = self._probe.offers
-        return {host: min(most, offers[host].room) for host, most in self._capacities(offers).items()}
+        offers, left = self._probe.offers, self._left_to_recoveries()
+        capacities = self._capacities(offers).items()
+        return {host: min(most, offers[host].room - left.get(host, 0)) for host, most in capacities}
 
     def _has_room(self) -> bool:
         return sum(room for room in self._rooms().values() if room >= self._least_share) >= self._slots
@@ -246,8 +255,7 @@ class SlotSearch:
         left_s = overdue - time.monotonic()
         seconds = min(seconds, left_s) if left_s > 0 else seconds
         await_room(self._probe.offers.values(), seconds, self._has_room)
-        for offer in self._probe.offers.values():
-            offer.poll()
+        self._probe.poll_offers()
 
     def _await_turn(self, overdue: float) -> Iterator[bool]:
         """Yields whenever it has room already. That needs no turn, and all who are further back wait."""
@@ -354,8 +362,7 @@ class SlotSearch:
 
     def _plan(self, is_last: bool, preference: list[str]) -> dict[str, int]:
         offers = self._probe.offers
-        for reservation in offers.values():
-            reservation.poll()
+        self._probe.poll_offers()
         held_first = sorted(preference, key=lambda host: not offers[host].slots)
         rooms = self._rooms()
         rooms = {host: rooms[host] for host in held_first if rooms.get(host, 0) >= self._least_share}
@@ -428,7 +435,8 @@ class SlotSearch:
                 problems.append(f"{host} is the same agent as {named[probe.agents[host]]}")
             elif self._caps.get(host, math.inf) <= probe.capacities[host]:
                 problems.append(f"{host} is listed with slots={self._caps[host]}")
-        if set_aside := sum(each.set_aside for each in probe.offers.values()):
+        left = sum(self._left_to_recoveries().values())
+        if set_aside := left + sum(each.set_aside for each in probe.offers.values()):
             problems.insert(0, f"{set_aside} more are set aside for sessions that are ahead in line")
         if unasked:
             problems.insert(0, f"{unasked} hosts were not asked: a longer placement_timeout_s asks more")

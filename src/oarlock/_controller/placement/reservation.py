@@ -60,7 +60,7 @@ class Reservation:
         self.slots, self.free, self.draining = 0, held.free, held.draining
         self.cores, self.machine, self.namesakes = held.cores, held.machine, held.namesakes
         self.open, self.went_silent, self.problem = True, False, ""
-        self.printed_bytes = held.printed_bytes
+        self.printed_bytes, self.first_in_line = held.printed_bytes, held.first_in_line
         self._channel, self._lock = Channel(stream, 1 << 16), interruptible(threading.RLock())
         self.reading: Callable[[], bytes] = bytes
         """Gives a frame for the agent's metrics, which goes with each request."""
@@ -72,6 +72,10 @@ class Reservation:
     def room(self) -> int:
         """The most that it could hold, when the agent last spoke."""
         return self.slots + self.free
+
+    @property
+    def is_answering(self) -> bool:
+        return self.open and now_s() < (self._unanswered_since or math.inf) + ANSWER_S
 
     def ask(self, request: Take | Stop) -> None:
         if (noted := asked.get()) is not None:
@@ -98,7 +102,7 @@ class Reservation:
                     self.slots, self.free, self.draining = held.slots, held.free, held.draining
                     self.namesakes, self.set_aside = held.namesakes, held.set_aside
                     self._carried_out, self._unanswered_since, self.problem = number, None, held.problem
-                    self.printed_bytes = held.printed_bytes
+                    self.printed_bytes, self.first_in_line = held.printed_bytes, held.first_in_line
             except ChannelError:
                 self.close()
             if now_s() - self._sent_at >= RENEW_S and not self._channel.unsent:
