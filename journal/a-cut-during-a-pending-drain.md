@@ -14,3 +14,4 @@ An independent check, run by a model, then found that one error of `set_up` stil
 **Cost.** `drain --wait` also waits while the service is down, or is being set up elsewhere. If the draining host itself is cut off, its reservation still lapses.
 
 **Tests.** `test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host` and `test_closing_a_service_that_is_down_empties_its_draining_host`.
+`test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone` counts the searches that fail: at first it only waited for the service, and passed without its fix.

@@ -157,18 +157,26 @@ def test_a_host_that_keeps_missing_the_store_gives_way_to_one_that_failed_long_a
     assert max("abcx", key=lambda host: blame_of(host, suspects)) == "x"
 
 
-def test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone(tmp_path):
-    failures, path = [], tmp_path / "hosts"
-    options = {"hosts": path, "on_failure": failures.append, "placement_timeout_s": 0.1}
+def test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone(tmp_path, monkeypatch):
+    def undo_between_attempts(error):
+        if isinstance(error, oarlock.FleetFull):
+            kept.extend(leased(hosts[:1]))
+            cli("drain", hosts[0], "--undo")
+            until(lambda: not any(each.draining for each in supervisor._builder.drained.kept), 30)
+            comes_true(lambda: leased(hosts[:1]) == [0], 3)
+
+    kept, path = [], tmp_path / "hosts"
+    options = {"hosts": path, "on_failure": undo_between_attempts, "placement_timeout_s": 0.1}
+    monkeypatch.setattr("oarlock._controller.supervision.scheduler._HUNG_S", 600)
     with rig.fleet_of(2, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, **options) as supervisor:
         path.write_text(f"{hosts[0]} slots=1\n{hosts[1]}")
         first = supervisor.current()
         path.write_text("\n".join(hosts))
+        supervisor._scheduler._spare_backoff._until = float("inf")  # It tries no move while it serves.
         cli("drain", hosts[0])
         os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
-        until(lambda: any(isinstance(each, oarlock.SessionEnded) for each in failures[:-1]), 60)
-        cli("drain", hosts[0], "--undo")
-        until(lambda: supervisor.serving, 30)
+        until(lambda: first.ending and supervisor.serving, 60)
+        assert kept == [1]
 
 
 def test_an_error_of_set_up_costs_a_service_no_slots_of_a_pending_drain():
