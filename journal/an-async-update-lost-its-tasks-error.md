@@ -10,9 +10,11 @@
 
 A further check found three gaps, now closed: an error inside a group, one of a blocking call in `to_thread`, and a call inside an asynchronous generator. A coroutine that an `async fn` returns is now run too.
 That made `update` raise the `CancelledError` of a timeout, or of a gather that was left. A cancellation no longer counts as an error.
+A `gather` that `fn` returned was still cancelled, and a list of coroutines or a generator never ran, with no error. The first is now awaited, and the others raise `TypeError`.
 
 **What was not done.** Failing for every task that is left would break an `fn` that starts a progress report, and waiting for them would hang it. So a task that is left anywhere else is cancelled, as Python documents.
 
 **Cost.** The loop is asyncio's own, whatever the program's policy.
 
-**Tests.** `test_an_update_fails_with_a_task_whose_outcome_it_never_reads` and `test_an_update_that_yields_is_refused`.
+**Tests.** `test_an_update_fails_with_a_task_whose_outcome_it_never_reads`, `test_an_update_that_yields_is_refused`, `test_a_future_that_an_async_update_returns_is_awaited` and `test_an_update_that_returns_work_which_nobody_runs_fails`.
+`test_an_update_may_leave_a_gather_of_fetches` first passed without its fix, because a variable kept the gather alive.

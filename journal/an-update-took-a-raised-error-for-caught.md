@@ -10,7 +10,7 @@
 
 **Too strict at first.** A further check found three ordinary forms refused: a helper that raises its own error instead, `except*` round a task group, and a generator that is not exhausted. So the proof also follows a function's callers, and on the update's own loop an error is caught if it has ended no task outside a group.
 Counting any generator as a catcher was undone: a context manager that raised its own error was then forgiven. A generator must run to its end.
-The rule for the loop was undone too, since a cancellation can replace a task's error. A coroutine that catches only a wrapping error, or is cancelled after its catch, still fails the update: `test_an_async_update_may_catch_an_error_that_another_wraps` is an expected failure.
+The rule for the loop was undone too, since a cancellation can replace a task's error. [A stricter one](an-async-update-failed-for-a-caught-error.md) has taken its place.
 
 **Not chosen.** Failing for every error is simpler, but a program that tries a cache and falls back then cannot restart.
 

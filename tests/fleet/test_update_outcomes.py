@@ -165,6 +165,44 @@ async def catch_and_be_cancelled(model):
     await asyncio.wait([asyncio.create_task(work())])
 
 
+async def catch_a_group_of_threads(model):
+    await catch_from_an_executor(model)
+    with pytest.raises(ExceptionGroup):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(asyncio.Event().wait())
+            group.create_task(asyncio.to_thread(translate, model))
+
+
+async def cancel_a_tasks_cleanup(model):
+    async def work():
+        try:
+            await translate_async(model)
+        finally:
+            cleaning.set()
+            await asyncio.Event().wait()
+
+    cleaning = asyncio.Event()
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(work())
+        await cleaning.wait()
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+async def give_up_in_a_task(model):
+    async def work():
+        with contextlib.suppress(oarlock.CommandError):
+            await model.session.call(divmod, 1, 0).aio.get()
+        raise KeyError
+
+    await asyncio.gather(work(), return_exceptions=True)
+
+
+async def fail_in_another_loop(model):
+    await asyncio.to_thread(asyncio.run, translate_in_a_task(model))
+
+
 async def drop_a_timeout(model):
     async def work():
         async with asyncio.timeout(0):
@@ -228,6 +266,9 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         translate_in_a_task,
         drop_a_group,
         cancel_a_failing_task,
+        cancel_a_tasks_cleanup,
+        give_up_in_a_task,
+        fail_in_another_loop,
         catch_after_a_block,
         catch_after_a_block_with_a_depth,
     ],
@@ -255,8 +296,9 @@ def test_an_update_that_catches_what_broke_off_its_block_fails(take):
         assert ask(supervisor) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="a coroutine forgets its caller")
-@pytest.mark.parametrize("fn", [catch_a_group, catch_awaited_translations, catch_and_be_cancelled])
+@pytest.mark.parametrize(
+    "fn", [catch_a_group, catch_awaited_translations, catch_and_be_cancelled, catch_a_group_of_threads]
+)
 def test_an_async_update_may_catch_an_error_that_another_wraps(fn):
     with oarlock.Supervisor(Model, 1, on_error=id) as supervisor:
         supervisor.update(fn)
@@ -340,11 +382,41 @@ def test_a_coroutine_that_an_async_update_returns_is_run_too():
         assert ask(supervisor) == 1
 
 
+def test_a_future_that_an_async_update_returns_is_awaited():
+    async def load_later(model):
+        await asyncio.sleep(0.1)
+        model.load(1)
+
+    async def fn(model):
+        return asyncio.gather(load_later(model))
+
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.update(fn)
+        assert ask(supervisor) == 1
+
+
+async def load_async(model):
+    model.load(1)
+
+
+async def list_loads(model):
+    return [load_async(model)]
+
+
+@pytest.mark.parametrize(
+    "fn", [list_loads, lambda model: (load_async(model), 1), lambda model: (model.load(1) for _ in "a")]
+)
+def test_an_update_that_returns_work_which_nobody_runs_fails(fn):
+    with oarlock.Supervisor(Model, 1) as supervisor, pytest.raises(TypeError, match="has not run"):
+        supervisor.update(fn)
+
+
 def test_an_update_may_leave_a_gather_of_fetches(tmp_path):
     async def fn(model):
         model.load(1)
-        left = asyncio.gather(model.session.call(wait_for, tmp_path / "go").aio.get())
-        left.add_done_callback(lambda _: (tmp_path / "go").touch())
+        fetch = asyncio.create_task(model.session.call(wait_for, tmp_path / "go").aio.get())
+        fetch.add_done_callback(lambda _: (tmp_path / "go").touch())
+        asyncio.gather(fetch)
         await asyncio.sleep(0)
 
     with oarlock.Supervisor(Model, 1) as supervisor:

@@ -70,9 +70,16 @@ def has_unread_error(future: Any) -> bool:
 
 
 def peek_at_error(future: Any) -> BaseException | None:
-    """It does not count as read."""
+    """It does not count as read. A cancelled task has one too, but only until somebody awaits it."""
+    if future.cancelled():
+        return next((each for each in gc.get_referents(future) if isinstance(each, BaseException)), None)
     error: BaseException | None = future._exception
     return error
+
+
+def outermost_frame(task: Any) -> types.FrameType | None:
+    """Before Python 3.12, a generator wraps an awaitable that is no coroutine."""
+    return getattr(task.get_coro(), "cr_frame", None) or getattr(task.get_coro(), "gi_frame", None)
 
 
 def waiting_frames(task: Any) -> list[types.FrameType]:

@@ -5,15 +5,17 @@ from __future__ import annotations
 import asyncio
 import inspect
 import sys
+import threading
 import traceback
 import weakref
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Coroutine, Iterable
+from functools import partial
 from types import FrameType
 from typing import Any
 
-from oarlock._compat.asyncio_futures import has_unread_error, peek_at_error, waiting_frames
+from oarlock._compat.asyncio_futures import has_unread_error, outermost_frame, peek_at_error, waiting_frames
 from oarlock._controller.commands.aio import AsyncWorkers
-from oarlock._controller.supervision.catches import with_causes
+from oarlock._controller.supervision.catches import Catches, with_causes
 from oarlock.errors import OarlockError
 
 
@@ -29,27 +31,37 @@ def _is_oarlocks(error: BaseException) -> bool:
 class _Loop(asyncio.SelectorEventLoop):
     """It keeps no future alive, since a result may be a whole shard."""
 
-    def __init__(self, on_task_error: Callable[[BaseException], object]) -> None:
-        self._on_task_error = on_task_error
+    def __init__(self, catches: Catches) -> None:
+        self._catches, catches.loops_thread = catches, threading.current_thread()
         self._futures = weakref.WeakSet[asyncio.Future[Any]]()
         self._dropped_errors: list[BaseException] = []
         super().__init__()
 
     def create_future(self) -> asyncio.Future[Any]:
         self._futures.add(future := super().create_future())
+        future.add_done_callback(self._note_outcome)
         return future
 
     def create_task(self, *arguments: Any, **options: Any) -> asyncio.Task[Any]:
         self._futures.add(task := super().create_task(*arguments, **options))
+        task.add_done_callback(self._note_cancellation)
         if sys._getframe(1).f_globals is not vars(asyncio.taskgroups):  # A group raises its tasks' errors.
-            task.add_done_callback(self._note_outcome)
+            task.add_done_callback(partial(self._note_outcome, frame=outermost_frame(task)))
         return task
 
-    def _note_outcome(self, task: asyncio.Task[Any]) -> None:
-        if error := peek_at_error(task):
-            self._on_task_error(error)
+    def _note_outcome(self, future: asyncio.Future[Any], frame: FrameType | None = None) -> None:
+        if not future.cancelled() and (error := peek_at_error(future)):
+            self._catches.note_held(error, frame)
+
+    def _note_cancellation(self, task: asyncio.Task[Any]) -> None:
+        """One that comes in a `finally` takes the place of the task's error."""
+        if task.cancelled():
+            error = peek_at_error(task)
+            if not error or any(isinstance(each, Exception) for each in with_causes(error)):
+                self._catches.note_dropped()
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
+        self._catches.note_dropped()
         if "future" in context and "exception" in context:
             self._dropped_errors.append(context["exception"])
         super().call_exception_handler(context)
@@ -60,15 +72,17 @@ class _Loop(asyncio.SelectorEventLoop):
         return [each for each in (*self._dropped_errors, *kept) if isinstance(each, Exception)]
 
 
-def run_coroutine(
-    coroutine: Coroutine[Any, Any, object], on_task_error: Callable[[BaseException], object]
-) -> None:
+async def _finish(work: Any) -> object:
+    while inspect.iscoroutine(work) or (asyncio.isfuture(work) and not work.done()):
+        work = await work
+    return work
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, object], catches: Catches) -> object:
     """As `asyncio.run`, which cancels the tasks that are left, and only logs errors that nobody has read."""
-    loop = _Loop(on_task_error)
+    loop = _Loop(catches)
     with asyncio.Runner(loop_factory=lambda: loop) as runner:
-        returned: object = coroutine
-        while inspect.iscoroutine(returned):
-            returned = runner.run(returned)
+        returned = runner.run(_finish(coroutine))
         if any(
             _is_issuing(waiting_frames(each)) for each in asyncio.all_tasks(loop) if not each.cancelling()
         ):
@@ -82,3 +96,4 @@ def run_coroutine(
             raise own
         if any(map(_is_oarlocks, with_causes(error))):  # Such as a timeout that cancelled a call.
             raise error
+    return returned

@@ -58,7 +58,8 @@ def apply(update: Update, session: Session, value: object) -> None:
         catches.own_frames.append(inspect.currentframe())
         if inspect.iscoroutine(returned := update.fn(value)):
             catches.own_frames.append(returned.cr_frame)
-            run_coroutine(returned, catches.task_errors.append)
+            returned = run_coroutine(returned, catches)
+        _refuse_unrun(returned)
 
     # These stay if this raises, since the session is then ended.
     catches, failures.is_anothers = Catches(is_in_fn), is_anothers
@@ -87,6 +88,15 @@ def apply(update: Update, session: Session, value: object) -> None:
         failures.on_seen = failures.on_made = None
         catches.forget()
     failures.is_anothers, streams.exclusive.on_change = None, bool
+
+
+def _refuse_unrun(returned: object) -> None:
+    for each in returned if isinstance(returned, list | tuple) else [returned]:
+        if (inspect.iscoroutine(each) and inspect.getcoroutinestate(each) == inspect.CORO_CREATED) or (
+            inspect.isgenerator(each) and inspect.getgeneratorstate(each) == inspect.GEN_CREATED
+        ):
+            each.close()
+            raise TypeError(f"the update's function returned {each!r}, which has not run: run it in there")
 
 
 def _fail(session: Session, failure: Failure, remedy: str) -> NoReturn:
