@@ -260,7 +260,6 @@ def test_a_compiled_function_is_refused_with_its_remedy():
         session.call(torch.compile(double, backend="eager"), 1)
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="torch's vmap takes no symbolic number")
 def test_kept_compiled_code_may_vmap_an_argument_whose_global_changes():
     script = {"__name__": "__main__"}
     scaled = eval("lambda x: x * factor", script)

@@ -790,7 +790,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Older bugs of commands that stay open](older-bugs-of-commands-that-stay.md) | Why six were left. |
 | [Opening the first depth failed other threads' calls](a-first-depth-failed-other-threads-calls.md) | Streams got their lines one at a time. |
 | [A class changed between two passes over a call](a-class-changed-between-two-passes.md) | Ranks got different values of a constant. |
-| [Kept compiled code cannot `vmap` over a changed global](vmap-of-a-changed-global.md) | Open: a cost of seeing each call's globals. |
+| [Kept compiled code could not `vmap` over a changed global](vmap-of-a-changed-global.md) | A global's integer passed for part of an argument. |
 | [A reloaded module's lambda brought new constants to old code](a-reloaded-lambda-met-old-code.md) | Edits were looked for only as a session started. |
 | [A stage behind a waiting save was called stuck](a-stage-behind-a-save-was-called-stuck.md) | The excuse for waiting on another line left out a save's marker. |
 | [Saves came between a step's stages](saves-came-between-stages.md) | A blocking save now waits for a turn on its value's stream. |

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import sys
 import types
 from collections.abc import Callable
 from typing import Any
@@ -65,3 +66,12 @@ def guard_copied_globals(on_tied: Callable[[types.CodeType], object], tracer: An
             return own, build(self, source)(own), of_item(source, name)
 
         cls.get_globals_source_and_value = source_and_value
+        _keep_global_integers_constant(sys.modules[build.__module__])
+
+
+def _keep_global_integers_constant(builder: Any) -> None:
+    """torch compiles them in, but would take one that is read through an argument for a part of that."""
+    is_constant = builder.is_int_specialization_case
+    builder.is_int_specialization_case = lambda value, source: (
+        is_constant(value, source) or ".__globals__[" in str(source.name)
+    )
