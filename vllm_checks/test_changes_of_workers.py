@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -29,9 +30,10 @@ def repository(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def server(repository):
-    flags = "--logits-processors", "vllm_checks.poison:Poison", "vllm_checks.poison:Counting"
+    processors = "Poison", "Counting", "Remembering", "RememberingRows"
+    flags = "--logits-processors", *(f"vllm_checks.poison:{each}" for each in processors)
     env = {"OMP_NUM_THREADS": "1", "PYTHONPATH": os.getcwd(), "HF_HUB_CACHE": str(repository.parent)}
-    with Server(GPT2, 2, *FLAGS, *flags, **env) as running:
+    with Server(GPT2, 2, *FLAGS, *flags, VLLM_SERVER_DEV_MODE="1", **env) as running:
         yield running.ready()
 
 
@@ -43,6 +45,54 @@ def test_a_processor_that_has_state_goes_on_where_it_was(server):
         os.kill(pids[0], signal.SIGKILL)
         assert not job.done()
     assert tokens == list(range(1000, 1200))
+
+
+def kill(server, pids):
+    os.kill(pids[0], signal.SIGKILL)
+
+
+def poison(server, pids):
+    with pytest.raises(openai.APIError):
+        server.tokens("Hello", 8, vllm_xargs={"poison": 1})
+
+
+def preempt(server, pids):
+    urllib.request.urlopen(f"{server.url}/reset_prefix_cache?reset_running_requests=true", b"").close()
+
+
+@pytest.mark.parametrize(
+    ("fault", "kind", "options"),
+    [
+        (kill, "request", {"structured_outputs": {"regex": r"A[a-z ]+\d[A-Z ]{9}[a-z ]+!{999}"}}),
+        (preempt, "request", {}),
+        (poison, "row", {}),
+    ],
+)
+def test_a_processor_keeps_what_it_has_learned_from_real_logits(server, fault, kind, options):
+    (pids,), tokens, request = server.sessions(1), [], {"vllm_xargs": {"remember": kind}, **options}
+    expected = server.tokens("Hello", COUNT, **request)
+    with ThreadPoolExecutor(1) as pool:
+        job = pool.submit(tokens.extend, server.stream("Hello", COUNT, **request))
+        server.wait_for(lambda: len(tokens) >= 10 or job.done())
+        assert not job.done()
+        fault(server, pids)
+        job.result()
+    assert tokens == expected
+
+
+def test_a_request_that_begins_again_goes_on_from_the_tokens_that_it_had_drawn(server):
+    """With no seed, it would draw others. Then its later tokens would not be likely after the first."""
+    (pids,), tokens = server.sessions(1), []
+    with ThreadPoolExecutor(1) as pool:
+        job = pool.submit(tokens.extend, server.stream([464], COUNT, temperature=2, top_k=3))
+        server.wait_for(lambda: len(tokens) >= 20 or job.done())
+        assert not job.done()
+        kill(server, pids)
+    answer = server.client.completions.create(
+        model=GPT2, prompt=[464, *tokens], max_tokens=1, extra_body={"prompt_logprobs": 1}
+    )
+    places = zip(tokens, answer.choices[0].prompt_logprobs[1:], strict=True)
+    assert len(tokens) == COUNT and max(each[str(token)]["rank"] for token, each in places) <= 4
 
 
 def test_a_request_that_kills_its_workers_fails_no_other(server):

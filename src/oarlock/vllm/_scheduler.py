@@ -6,6 +6,7 @@ each request's tokens: they compute its cache again, as after any preemption.
 
 from __future__ import annotations
 
+import time
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -15,6 +16,8 @@ from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
 from vllm.v1.core.sched.request_queue import create_request_queue
 from vllm.v1.outputs import ModelRunnerOutput
 from vllm.v1.request import RequestStatus
+
+from oarlock.vllm._processors import Replays
 
 LOST = ModelRunnerOutput(req_ids=[], req_id_to_index={})
 """The result of a step if the workers that ran the last one are gone."""
@@ -33,11 +36,13 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         self._has_workers = self._suspect_has_room = True
         self._unknown_to_workers: set[str] = set()
         self._lost_at = WeakKeyDictionary[Any, list[int]]()
-        """A request's length at each of its lost steps."""
+        """How many tokens a request had sent at each of its lost steps."""
         self._lost_in_a_row = WeakKeyDictionary[Any, int]()
+        self._replays = Replays(self.vllm_config)
 
     def add_request(self, request: Any) -> None:
         super().add_request(request)
+        self._replays.note_new(request)
         if request.resumable:  # It holds its cache while it waits for input, and cannot be preempted.
             self._fail(request, "oarlock.vllm does not support streaming input")
 
@@ -52,6 +57,8 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
                 (NewRequestData.from_request(request, ()), list(request.output_token_ids))
                 for request in map(self.requests.get, moved)
             ]
+        if self._replays.are_needed:
+            step.replayed_tokens = self._replays.next_tokens()
         return step
 
     def _schedule_a_suspect(self, *args: Any, **kwargs: Any) -> Any:
@@ -59,11 +66,14 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         suspects = [
             request
             for request, lengths in self._lost_at.items()
-            if lengths.count(request.num_tokens) >= _SHARED_LOST_STEPS and not request.is_finished()
+            if lengths.count(self._replays.count_sent(request)) >= _SHARED_LOST_STEPS
+            and not request.is_finished()
         ]
         if not suspects:
             return None
         chosen = suspects[:1] if self._suspect_has_room else list(self.running)
+        if self._replays.are_needed:
+            self._rewind_all_but(chosen)
         others, waiting = [each for each in self.running if each not in chosen], self.waiting
         self.running: list[Any] = [each for each in self.running if each in chosen]
         self.waiting: Any = create_request_queue(self.policy)
@@ -77,6 +87,14 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         self._suspect_has_room = bool(step.num_scheduled_tokens) or not self._suspect_has_room
         return step
 
+    def _rewind_all_but(self, chosen: list[Any]) -> None:
+        """A processor may forget a request that leaves the batch."""
+        for request in [each for each in self.running if each not in chosen]:
+            self.running.remove(request)
+            self._preempt_request(request, time.monotonic())
+            self._replays.rewind(request)
+            self.finished_req_ids.add(request.request_id)  # Only the workers hear this.
+
     def update_from_output(self, step: Any, output: Any) -> Any:
         if output is LOST and self._has_workers:
             self._start_over(step)
@@ -85,21 +103,30 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
                 if request.request_id in step.num_scheduled_tokens:
                     del self._lost_in_a_row[request]
         self._has_workers = output is not LOST
-        return super().update_from_output(step, output)
+        news = super().update_from_output(step, output)
+        if replayed := getattr(step, "replayed_tokens", None):
+            for batch in news.values():
+                for each in batch.outputs:
+                    if each.request_id in replayed:
+                        each.new_token_ids = []
+                batch.outputs = [each for each in batch.outputs if each.new_token_ids or each.finished]
+        return news
 
     def _start_over(self, lost_step: Any) -> None:
         self.reset_prefix_cache(reset_running_requests=True)
-        self._unknown_to_workers = {name for name, each in self.requests.items() if each.num_output_tokens}
         for name, request in self.requests.items():
-            if request.status == RequestStatus.PREEMPTED and not request.num_output_tokens:
-                request.status = RequestStatus.WAITING  # Only a new request gets its prompt's logprobs.
+            sent = self._replays.count_sent(request)
+            # Only a new request gets its prompt's logprobs, so one that has sent nothing must be new too.
+            if request.status == RequestStatus.PREEMPTED and (self._replays.are_needed or not sent):
+                self._replays.rewind(request)
             if name in lost_step.num_scheduled_tokens:
-                (lengths := self._lost_at.setdefault(request, [])).append(request.num_tokens)
+                (lengths := self._lost_at.setdefault(request, [])).append(sent)
                 self._lost_in_a_row[request] = self._lost_in_a_row.get(request, 0) + 1
                 if self._lost_in_a_row[request] >= _MAX_LOST_STEPS:
                     self._fail(request, f"its workers were lost {_MAX_LOST_STEPS} times in a row")
-                elif (count := lengths.count(request.num_tokens)) >= _MAX_LOST_STEPS_FOR_A_TOKEN:
+                elif (count := lengths.count(sent)) >= _MAX_LOST_STEPS_FOR_A_TOKEN:
                     self._fail(request, f"its workers were lost {count} times with no new token")
+        self._unknown_to_workers = {name for name, each in self.requests.items() if each.num_output_tokens}
 
     def _fail(self, request: Any, reason: str) -> None:
         log.error("Request %s failed: %s", request.request_id, reason)

@@ -23,7 +23,7 @@ from vllm.v1.worker import cpu_worker, gpu_input_batch, worker_base  # noqa: F40
 import oarlock
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock.vllm._communicator import connect
-from oarlock.vllm._processors import adapters_of, replay_requests
+from oarlock.vllm._processors import adapters_of, keep_processors
 from oarlock.vllm._thinking import replay_thinking
 from oarlock.vllm._weights import load_and_checksum
 
@@ -44,7 +44,8 @@ class Worker:
         current_platform.update_block_size_for_backend(config)
         envs.enable_envs_cache()
         self._runner = self._worker.model_runner
-        self._runner.sampler.register_forward_hook(_agree_on_tokens)
+        self._replayed_tokens: dict[str, int] = {}
+        self._runner.sampler.register_forward_hook(self._agree_on_tokens)
 
     def check_weights(self, first_checksum: int) -> None:
         """An error that is raised here makes the supervisor try other hosts."""
@@ -62,7 +63,7 @@ class Worker:
         params = SamplingParams(seed=0, top_p=0.9, repetition_penalty=1.1, logprobs=1)
         replay_thinking(self._runner.input_batch)  # Only now, since the cache's set-up may replace that.
         for adapter in adapters_of(self._runner.input_batch):
-            replay_requests(adapter, self._runner.input_batch.vocab_size)
+            keep_processors(adapter, self._runner.requests)
         for lengths in _warm_up_lengths(self._runner), [1]:
             step, end = SchedulerOutput.make_empty(), SchedulerOutput.make_empty()
             for index, length in enumerate(lengths):
@@ -85,6 +86,7 @@ class Worker:
     def execute(self, pickled_step: bytes) -> bytes:
         """Also samples, unless that needs a grammar's mask from the engine."""
         step = pickle.loads(pickled_step)
+        self._replayed_tokens = getattr(step, "replayed_tokens", {})
         for request, output_tokens in getattr(step, "moved_requests", ()):
             self._adopt(request, output_tokens)
         output = self._worker.execute_model(step)
@@ -108,6 +110,14 @@ class Worker:
         for table, rows in zip(tables, resting, strict=True):
             table.update(rows)
         return output
+
+    def _agree_on_tokens(self, sampler: object, inputs: object, output: Any) -> None:
+        """Each rank samples its own next input. Unlike processors may round a close call differently."""
+        tokens = output.sampled_token_ids.numpy()
+        for name, token in self._replayed_tokens.items():
+            if (row := self._runner.input_batch.req_id_to_index.get(name)) is not None:
+                tokens[row] = token
+        oarlock.broadcast(tokens, 0, out=tokens)
 
     def _adopt(self, request: Any, output_tokens: list[int]) -> None:
         """Leaves the runner as if it had made these tokens itself, and then been told to preempt them."""
@@ -137,12 +147,6 @@ def _warm_up_lengths(runner: Any) -> list[int]:
 
 def _for_engine(output: object) -> bytes:
     return b"" if oarlock.rank() else pickle.dumps(output)
-
-
-def _agree_on_tokens(sampler: object, inputs: object, output: Any) -> None:
-    """Each rank samples its own next input. Unlike processors may round a close call differently."""
-    tokens = output.sampled_token_ids.numpy()
-    oarlock.broadcast(tokens, 0, out=tokens)
 
 
 def _take_cores(local_rank: int, local_size: int) -> None:
