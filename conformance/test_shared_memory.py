@@ -87,8 +87,38 @@ def test_views_may_be_fetched_in_inference_mode(session):
     assert whole.tolist() == [[0, 0], [1, 1]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="torch pickles each with its own storage")
 @pytest.mark.filterwarnings("ignore::UserWarning")
 def test_quantized_tensors_that_overlap_arrive_so(session):
     whole = torch.quantize_per_tensor(torch.ones(2, 2), 1.0, 0, torch.qint8)
     assert session.call(lambda whole, row: whole.data_ptr() == row.data_ptr(), whole, whole[0]).get()
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("dtype", [torch.qint8, torch.qint32])
+def test_a_write_through_a_quantized_view_shows_in_the_others(session, dtype):
+    def make():
+        whole = torch.quantize_per_tensor(torch.arange(12.0).reshape(3, 4), 0.5, 1, dtype)
+        return [whole[1, 2:], whole.T, torch.empty(0, dtype=torch.int16).set_(whole.untyped_storage())[1:]]
+
+    def write(views):
+        views[0].fill_(40)
+        return [each.dequantize().tolist() for each in views]
+
+    assert session.call(write, make()).get() == write(make())
+    assert write(session.call(make).get()) == write(make())
+    assert write(session.put(make()).get()) == write(make())
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_every_kind_of_quantized_tensor_arrives_whole(session):
+    x, scales = torch.arange(12.0).reshape(3, 4), torch.tensor([1.0, 2.0, 3.0])
+    sent = [
+        torch.quantize_per_tensor(x, 1.0, 0, torch.quint4x2),
+        torch.quantize_per_tensor(x[:0], 1.0, 0, torch.qint8),
+        torch.quantize_per_channel(x, scales, scales.long(), 0, torch.qint8),
+        torch.quantize_per_channel(x, scales, scales, 0, torch.quint8),
+        torch.nn.Parameter(torch.quantize_per_tensor(x, 1.0, 0, torch.qint8), False),
+    ]
+    for each, back in zip(sent, session.put(sent).get(), strict=True):
+        assert (type(back), back.dtype, back.qscheme()) == (type(each), each.dtype, each.qscheme())
+        assert back.dequantize().equal(each.dequantize())

@@ -23,7 +23,7 @@ Another library that copies on write over NumPy arrays would need the same.
 
 An independent check of this fix, run by a model, found that an `aio` call borrowed 16 KB of views because their envelope had 8 MB. Views of up to 1 MiB are now copied as they are pickled.
 
-**Still open, and not tried.** Quantized tensors are left to torch's own pickling, and so arrive apart (`test_quantized_tensors_that_overlap_arrive_so`).
+Quantized tensors were [mended later](quantized-views-arrived-apart.md).
 
 **Refused instead:** overlapping arrays of objects, which are pickled item by item, and views whose envelope is far larger than they are, such as a row and a column of a huge matrix.
 

@@ -19,6 +19,8 @@ from oarlock._compat.torch_tensors import (
     as_plain_tensor,
     as_tensor_subclass,
     completed,
+    quantization_of,
+    quantized_over,
     recording_test,
     warn_of_hooks,
     with_memory,
@@ -192,6 +194,11 @@ def _with_signs(is_conj: bool, is_neg: bool, *arguments: Any) -> Any:
     return tensor if isinstance(arguments[0].base, SharedMemory) else tensor.resolve_conj().resolve_neg()
 
 
+def _quantized(memory: Any, dtype: Any, place: tuple[Any, ...], quantization: tuple[Any, ...]) -> Any:
+    storage, start = memory.untyped_storage(), memory.storage_offset()
+    return quantized_over(storage[start:] if start else storage, dtype, place, quantization)
+
+
 def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) -> Any:
     """Has pickle carry a tensor's memory as an array. Other kinds are left to their own pickling.
 
@@ -216,6 +223,12 @@ def reduce_tensor(tensor: Any, may_move: bool = False, with_flags: bool = True) 
         data: Any = _from_bits, (bits, plain.dtype, tuple(plain.shape), strides, resizable)
         if any(signs):
             data = _with_signs, (*signs, *data[1])
+    elif tensor.is_quantized and tensor.is_cpu:
+        # Its storage travels as a tensor of bytes, and so stays one with whatever overlaps it.
+        plain = as_plain_tensor(tensor)
+        memory = torch.empty(0, dtype=torch.uint8, device="cpu").set_(plain.untyped_storage())
+        place = plain.storage_offset(), tuple(plain.shape), plain.stride()
+        data = _quantized, (memory, plain.dtype, place, quantization_of(plain))
     elif tensor.layout is not torch.strided and (tensor.requires_grad or kind is not torch.Tensor):
         # PyTorch's pickling of sparse tensors forgets `requires_grad`.
         data = _same, (as_plain_tensor(tensor),)

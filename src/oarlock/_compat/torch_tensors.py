@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import sys
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 
@@ -115,3 +116,18 @@ def outside_gradient_transforms(tensor: Any) -> Any:
     while functorch.is_gradtrackingtensor(tensor):
         tensor = functorch.get_unwrapped(tensor)
     return tensor
+
+
+def quantization_of(tensor: Any) -> tuple[Any, ...]:
+    """Its scheme, scales and zero points, as torch stores them."""
+    return tuple(tensor.__reduce_ex__(2)[1][4])
+
+
+def quantized_over(storage: Any, dtype: Any, place: tuple[Any, ...], quantization: tuple[Any, ...]) -> Any:
+    """`place` is its offset, shape and strides."""
+    import torch
+
+    typed: Any = torch.storage.TypedStorage
+    rebuild: Any = torch._utils._rebuild_qtensor
+    wrapped = typed(wrap_storage=storage, dtype=dtype, _internal=True)
+    return rebuild(wrapped, *place, quantization, False, OrderedDict())
