@@ -17,5 +17,4 @@ If none has come by then, or a second after any stop or ending, it sends its own
 
 **Tests.** `test_a_script_that_dies_of_the_ending_runs_its_handler_first`, `test_a_handler_runs_before_the_endings_error_can_remove_it` and `test_a_sigterm_that_reaches_the_relay_but_no_script_is_passed_on`.
 
-**Open.** That check also found that a signal is noted only once the main thread runs Python. So during a long native call a second is sent, and asyncio counts both. Noting it sooner needs a native handler, which was not built.
-The test is `test_a_whole_jobs_sigterm_comes_once_to_a_script_in_a_native_call`.
+That check also found that [a second signal was sent during a long native call](a-sigterm-came-twice-in-a-native-call.md).

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import itertools
+import signal
 import sys
 import threading
 import time
@@ -18,7 +19,7 @@ from types import FrameType
 from typing import Any, ParamSpec, TypeAlias, TypeVar
 
 from oarlock._compat.signals import saving_signals
-from oarlock._native import is_in_command
+from oarlock._native import is_in_command, last_sigterm_ns, note_sigterms, now_ns
 from oarlock.errors import SessionEnded
 
 _P = ParamSpec("_P")
@@ -28,7 +29,7 @@ _OnInterrupt: TypeAlias = Callable[[str, BaseException], object]
 _held: dict[int, tuple[_Handler, float]] = {}
 """With the time at which each came. Only the main thread changes it."""
 before_raising_the_ending: list[Callable[[], None]] = []
-last_came_at: dict[int, float] = {}
+_last_seen_ns: dict[int, int] = {}
 survived: set[int] = set()
 """The signals whose handlers have returned, as one that only sets a flag does."""
 
@@ -70,8 +71,19 @@ def holding_signals(
 
 def run_or_hold(handler: _Handler, number: int, frame: FrameType | None) -> None:
     """Stands in for every handler of a worker."""
-    last_came_at[number] = now = time.monotonic()
-    _run_or_hold(handler, now, number, frame)
+    _last_seen_ns[number] = now_ns()
+    _run_or_hold(handler, time.monotonic(), number, frame)
+
+
+def note_arrivals(number: int) -> None:
+    """Due once Python has installed a handler."""
+    if number == signal.SIGTERM:
+        note_sigterms()
+
+
+def sigterm_came_since(moment_s: float) -> bool:
+    """By `now_s`. It counts from when the process got it, although Python may see it much later."""
+    return max(last_sigterm_ns(), _last_seen_ns.get(signal.SIGTERM, 0)) > max(moment_s, 0) * 1e9
 
 
 def held_longer_than(limit_s: float) -> set[int]:

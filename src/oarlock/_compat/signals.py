@@ -17,7 +17,7 @@ class _Routed(functools.partial[Any]):
     """Its first argument is the handler that the program gave."""
 
 
-def route_handlers(run: Callable[[Any, int, Any], object]) -> None:
+def route_handlers(run: Callable[[Any, int, Any], object], on_install: Callable[[int], object]) -> None:
     """Has `run(handler, number, frame)` called in place of each handler. The program still sees its own."""
     native: Any = sys.modules["_signal"]
     install, look_up = native.signal, native.getsignal
@@ -27,6 +27,7 @@ def route_handlers(run: Callable[[Any, int, Any], object]) -> None:
 
     def install_routed(number: int, handler: Any) -> Any:
         previous = install(number, _Routed(run, handler) if callable(handler) else handler)
+        on_install(number)
         (saving_signals.add if _may_save(number, handler) else saving_signals.discard)(number)
         return as_given(previous)
 

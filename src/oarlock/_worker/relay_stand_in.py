@@ -15,11 +15,11 @@ import stat
 import threading
 import time
 
-from oarlock._collectives.held_signals import last_came_at
+from oarlock._collectives.held_signals import sigterm_came_since
 from oarlock._health.status_table import IS_SIGNALLED, RUNS_ALONE, STOP_REQUESTED, ScriptStage
 from oarlock._health.stream_health import StreamHealth
 from oarlock._os.threads import start_thread
-from oarlock._protocol.timing import KILL_AFTER_S, PING_S
+from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_s
 
 _SAME_STOP_S = 5.0
 """A SIGTERM that came this long before a stop was part of it."""
@@ -29,7 +29,7 @@ class RelayStandIn:
     def __init__(self, health: StreamHealth) -> None:
         """From now on the output's pipes have a second reader, so that no `print` breaks off a save."""
         self._health, self._relay = health, os.getppid()
-        self._undisturbed_at, self._due_at = time.monotonic(), math.inf
+        self._undisturbed_at, self._due_at = now_s(), math.inf
         self._sending = threading.Lock()
         self._pipes: list[int] = []
         for fd in 1, 2:
@@ -39,7 +39,7 @@ class RelayStandIn:
 
     def look(self) -> None:
         """Due every `PING_S`."""
-        health, now, is_orphan = self._health, time.monotonic(), os.getppid() != self._relay
+        health, now, is_orphan = self._health, now_s(), os.getppid() != self._relay
         while is_orphan and self._pipes:
             start_thread("oarlock-discard", _discard, self._pipes.pop())
         if not (health.cause or health.table.head[STOP_REQUESTED] == signal.SIGTERM):
@@ -51,18 +51,18 @@ class RelayStandIn:
 
     def await_sigterm(self) -> None:
         """After the ending, so that the main thread's error cannot overtake the signal for its handler."""
-        health, overdue = self._health, time.monotonic() + PING_S
+        health, overdue = self._health, now_s() + PING_S
         if not (
             health.cause and health.is_original and threading.current_thread() is threading.main_thread()
         ):
             return
-        while _has_handler() and not self._has_heard() and time.monotonic() < overdue:
+        while _has_handler() and not self._has_heard() and now_s() < overdue:
             time.sleep(PING_S / 25)
         if _has_handler():
             self._send_sigterm()
 
     def _has_heard(self) -> bool:
-        return last_came_at.get(signal.SIGTERM, -math.inf) > self._undisturbed_at - _SAME_STOP_S
+        return sigterm_came_since(self._undisturbed_at - _SAME_STOP_S)
 
     def _send_sigterm(self) -> None:
         words = self._health.words

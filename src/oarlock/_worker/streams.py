@@ -12,7 +12,7 @@ import time
 import zlib
 
 from oarlock._collectives.context import bind_stream
-from oarlock._collectives.held_signals import run_or_hold
+from oarlock._collectives.held_signals import note_arrivals, run_or_hold
 from oarlock._compat.signals import route_handlers
 from oarlock._health.status_table import CORES
 from oarlock._health.stream_health import StreamHealth
@@ -62,7 +62,7 @@ class Streams:
         track_waits(self._health.note_helpers)
         self._health.worker.has_jobs = has_jobs
         pass_streams_on()
-        route_handlers(run_or_hold)
+        route_handlers(run_or_hold, note_arrivals)
         self._first.run()
 
     def open(self, hello: Hello, channel: ByteStream) -> None:
