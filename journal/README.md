@@ -673,6 +673,10 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Two wrong limits of the vLLM executor](two-limits-of-the-vllm-executor.md) | The warm-up fits small batches, and lost steps count only when they are in a row. |
 | [A thinking budget repeated tokens](a-thinking-budget-repeated-tokens.md) | vLLM's state for a budget is replayed from a request's tokens. |
 | [State in vLLM that a request lost, or got from another](vllm-state-that-a-request-lost-or-gained.md) | A logits processor is replayed, and a finished request's budget is cleared. |
+| [A logits processor forgot what it had learned from real logits](a-processor-forgot-the-real-logits.md) | The request begins again, and is made to choose the same tokens. |
+| [Views of a quantized tensor arrived apart](quantized-views-arrived-apart.md) | Its storage travels as a plain tensor. |
+| [A SIGTERM came twice to a script in a native call](a-sigterm-came-twice-in-a-native-call.md) | A native handler notes the first. |
+| [Where scripts still differ from torchrun](where-scripts-still-differ-from-torchrun.md) | Open, with the reason for each. |
 | [One vLLM request failed its neighbours](one-vllm-request-failed-its-neighbours.md) | After two lost steps a request runs alone. |
 | [A vLLM server outlived SIGTERM](a-vllm-server-outlived-sigterm.md) | It stops while it loads, and ends its open streams. |
 | [A pipeline schedule kept its failed step](a-schedule-kept-its-failed-step.md) | A step that raises clears its losses and receives. |

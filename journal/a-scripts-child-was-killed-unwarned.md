@@ -17,4 +17,8 @@ It also found that ranks which answered a fault's SIGTERM with status 0 passed f
 
 **Open.** A wrapper that outlives the signal keeps it from its trainer for 29 s, which is too late under a scheduler that allows 30. With a frozen rank on its host, or no relay, the job ends without the signal.
 
+**Why no moment is right.** A trial signalled programs together with their ranks. The expected failure passed, and `test_a_stop_spares_a_program_that_the_save_goes_through` failed.
+Those two run the same processes and the same code until a second after the signal, and then need opposite things, so no rule can pass both. Any delay between 0 and 29 s only chooses which saves are lost.
+0.7.0 spared the program, so that stays. A fork is the same: it may be the trainer, or hold an old copy of its state. The cases of a frozen rank and a lost relay were not attempted. Each needs that fault as well as a wrapper.
+
 **Tests.** Those of trainers and forks in tests/host/test_stopping_scripts.py. `test_a_trainer_gets_its_signal_as_soon_as_its_rank_does` is an expected failure.

@@ -12,3 +12,9 @@ The test is `test_a_handler_sees_no_half_of_another_streams_sum`.
 It needs the call to go on, and a handler that saves needs it to fail. Only running one tells them apart, and that is what must wait.
 A trial ran the handler inside the waiting call, before anything had been written. A harmless handler then returned, and the sum was right. But one that cleared the call's input gave every rank a mixture of two sums, as a success. A lost save is the smaller fault.
 The test is `test_a_handler_that_calls_a_helper_keeps_its_save_behind_a_long_native_call`.
+
+**It has been narrowed.** The guess now follows a handler into its own methods and its global functions, and knows more calls that save nothing, such as `logger.error` and `signal.Signals`.
+It had counted names against calls, so `if args.debug: ...` beside a `save()` passed for a log, and that handler lost its save to a stuck peer. It now looks at what each call calls.
+The tests are `test_a_handler_whose_helpers_only_set_a_flag_keeps_its_save_behind_a_long_native_call` and `test_a_handler_that_saves_is_not_taken_for_one_that_logs`.
+
+**No guess can close the rest.** The expected failure's handler writes a file and returns, and so does a handler that saves. For 15 s, a late peer looks just like a stuck one. One script then needs the call to go on, and the other needs it to fail.

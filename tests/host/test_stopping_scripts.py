@@ -235,7 +235,6 @@ def test_scripts_have_over_ten_seconds_after_their_agents_death(tmp_path):
         assert saves(tmp_path, source, lambda _: host.kill(), "--hosts", host.host) == ["saved0", "saved1"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: only Python notes that a signal came")
 def test_a_whole_jobs_sigterm_comes_once_to_a_script_in_a_native_call(tmp_path):
     source = """
         import ctypes
@@ -276,3 +275,44 @@ def test_a_script_that_sigterm_kills_loses_no_output(tmp_path):
     """
     output = finish(tmp_path, source, *RUN, "-n", "2")[1]
     assert output.splitlines() == ["[rank 0] bytes", "[rank 0] part of a line"]
+
+
+@pytest.mark.long
+def test_a_handler_whose_helpers_only_set_a_flag_keeps_its_save_behind_a_long_native_call(tmp_path):
+    source = """
+        import ctypes, logging, oarlock
+        def tell(number):
+            logging.error("got %s", signal.Signals(number).name)
+        class Trainer:
+            def hear(self, number, frame):
+                tell(number)
+                self.stop_soon()
+            def stop_soon(self):
+                self.is_stopping = True
+        signal.signal(signal.SIGTERM, (trainer := Trainer()).hear)
+        def signal_in_the_call():
+            while not oarlock._collectives.context.current().health.is_waiting():
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGTERM)
+        ctypes.CDLL(None).sleep(18) if rank else threading.Thread(target=signal_in_the_call).start()
+        oarlock.barrier()
+        rank or trainer.is_stopping and note("saved")
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0 and notes(tmp_path, "saved")
+
+
+@pytest.mark.long
+def test_a_handler_that_saves_is_not_taken_for_one_that_logs(tmp_path):
+    source = """
+        import oarlock
+        signal.signal(signal.SIGTERM, lambda *_: sys.flags.debug or note("saved"))
+        def signal_in_the_call():
+            while not oarlock._collectives.context.current().health.is_waiting():
+                time.sleep(0.01)
+            os.kill(os.getpid(), signal.SIGTERM)
+            signal.alarm(30)  # A scheduler's kill
+        await_notes("saved0") if rank else threading.Thread(target=signal_in_the_call).start()
+        oarlock.barrier()
+    """
+    finish(tmp_path, source, *RUN, "-n", "2")
+    assert "saved0" in notes(tmp_path, "saved")

@@ -91,8 +91,13 @@ def is_generated(function: types.FunctionType) -> bool:
 
 
 def seems_to_call_only(code: types.CodeType, names: frozenset[str]) -> bool:
-    """Whether it raises nothing itself, and reads one of those names for each call that it makes."""
-    instructions = list(dis.get_instructions(code))
-    calls = sum(each.opname.startswith("CALL") for each in instructions)
-    reads = sum(each.opcode in dis.hasname and each.argval in names for each in instructions)
-    return calls == reads and not any(each.opname == "RAISE_VARARGS" for each in instructions)
+    """Whether it raises nothing itself, and calls only globals and attributes that have those names."""
+    # A call begins in the source where its callee does.
+    last_read: dict[object, str] = {}
+    for each in dis.get_instructions(code):
+        start = each.positions and (each.positions.lineno, each.positions.col_offset)
+        if each.opcode in dis.hasname:
+            last_read[start] = each.argval
+        elif each.opname.startswith(("CALL", "RAISE")) and last_read.pop(start, None) not in names:
+            return False
+    return True
