@@ -808,3 +808,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Overlapping tensors hid a write from autograd](views-hid-a-write-from-autograd.md) | They shared their memory, but not its count of writes. |
 | [With a depth, a dropped `Ref` passed waiting commands](a-dropped-ref-passed-a-line.md) | A free now has a place in the line, from the moment that the program drops the `Ref`. |
 | [An `aio` call fell out of its `exclusive` block](an-aio-call-fell-out-of-its-block.md) | The block's end now waits for the calls that began in it. |
+| [A waiting result hid a hung worker](a-waiting-result-hid-a-hung-worker.md) | Requests that wait for another line's result now count against that line. |

@@ -51,6 +51,20 @@ def test_a_hang_that_keeps_a_swap_waiting_is_reported_while_other_streams_reques
         assert session.ending.rank == 1
 
 
+@pytest.mark.parametrize("timeout_s", [0.01, 600], ids=["expiring", "blocked"])
+def test_a_hang_is_reported_while_requests_wait_for_a_result_that_is_behind_it(timeout_s):
+    with oarlock.Session(2, depth=1, stall_timeout_s=STALL_S, command_timeout_s=30) as session:
+        middle, online = session.stream(), session.stream(depth=1)
+        session.send(block_forever, [1])
+        weights = middle.call(int, session.call(int))
+        with rig.raises_within(rig.PROMISE_S, oarlock.WorkerStuck):
+            while True:
+                with online.step(), online.deadline(timeout_s):
+                    online.call(slice, weights, bytes(1_000_000))
+                time.sleep(0.3 if timeout_s < 1 else 0)
+        assert session.ending.rank == 1
+
+
 def test_aio_calls_that_fill_the_line_do_not_keep_an_admitted_step_from_its_rest():
     async def main(session):
         between = asyncio.Event()

@@ -171,7 +171,7 @@ class _Command(Entry):
         if self.unit and not (self.unit.is_step or self.only_reads):
             self.gate.revoke_for(self)
         if self.unit and len(self.unit.ranks) > 1 and not self.unit.lost_input:
-            self.line.withdrawn_at_s[self.unit.ranks] = time.monotonic()
+            self.gate.admission.lines.holding_up(self.line).withdrawn_at_s[self.unit.ranks] = time.monotonic()
         self.issue = self.remainder or bool
         return bool(self.remainder)
 

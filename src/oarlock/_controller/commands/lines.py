@@ -125,7 +125,7 @@ class Line:
         """A heap of what must last until the entries up to a serial have gone."""
         self.place_frees: Callable[[], object] = bool
         self.withdrawn_at_s: dict[frozenset[int], float] = {}
-        """For the ranks of each unit that had several and was lately withdrawn, when it was."""
+        """For the ranks of each unit that had several and was lately withdrawn behind this line, when."""
         self.full_at_s = -math.inf
         """When a caller last found no room."""
         self.has_open_step: Callable[[], bool] = bool
@@ -250,8 +250,13 @@ class Lines:
 
     def holding_up(self, line: Line) -> Line:
         """The line that must move before this one can, which may be itself."""
-        if (own := line.first()) and self.is_behind_a_block(own):
-            return min(self.all, key=lambda each: first.epoch if (first := each.first()) else math.inf)
+        while own := line.first():  # Each turn leads to an earlier entry.
+            if self.is_behind_a_block(own):
+                line = min(self.all, key=lambda each: first.epoch if (first := each.first()) else math.inf)
+            elif (inputs := [each for each in own.inputs if each.is_waiting]) and not line.in_the_way():
+                line = inputs[0].line
+            else:
+                break
         return line
 
     def may_go(self, entry: Entry) -> bool:
