@@ -809,3 +809,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [With a depth, a dropped `Ref` passed waiting commands](a-dropped-ref-passed-a-line.md) | A free now has a place in the line, from the moment that the program drops the `Ref`. |
 | [An `aio` call fell out of its `exclusive` block](an-aio-call-fell-out-of-its-block.md) | The block's end now waits for the calls that began in it. |
 | [A waiting result hid a hung worker](a-waiting-result-hid-a-hung-worker.md) | Requests that wait for another line's result now count against that line. |
+| [A global object that held its class's default was refused](a-global-object-with-its-classs-default-was-refused.md) | The list now arrives as one, at any depth in a variable. |

@@ -178,3 +178,17 @@ def test_a_class_may_be_defined_again_and_its_data_may_be_an_argument(run):
 )
 def test_any_object_that_a_class_shares_arrives_as_one(run, source):
     run(source)
+
+
+@pytest.mark.parametrize("default", ["['</s>']", "{'top_k': 5}"])
+def test_a_global_object_may_hold_its_classs_default(run, default):
+    run(f"""
+        class Engine:
+            DEFAULT = {default}
+            def __init__(self, own=None): self.own = own or self.DEFAULT
+        engine = Engine()
+        def look(): return engine.own is Engine.DEFAULT, engine.own
+        assert s.call(look).get() == (True, {default})
+        engine.own.clear()
+        assert s.call(look).get() == (True, engine.own)
+    """)

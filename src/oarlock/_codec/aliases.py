@@ -33,18 +33,9 @@ class Place(NamedTuple):
     """Among the containers that workers remember for that attribute."""
 
 
-def has_container(captures: dict[Any, Any]) -> bool:
-    """Whether any of a call's variables is one. It spares most calls a look at all that they have pickled."""
-    values: list[Any] = []
-    for key, entry in captures.items():
-        if type(key) is int and entry[2]:
-            values += *entry[2][0].values(), *entry[2][1]
-        elif type(key) is not int and entry:
-            for _, by_name in entry[0]:
-                values += by_name.values()
-            for _, _, value in entry[1]:
-                values.append(value)
-    return any(map(issubclass, map(type, values), itertools.repeat(_WALKED)))
+def reached_from(value: Any) -> dict[int, Any]:
+    """By id, the mutable objects in a variable. A function's own variables are looked at by themselves."""
+    return cached.objects_in(value, lambda each: type(each) is not FunctionType and is_mutable(each))
 
 
 def containers_in(roots: Iterable[Any], max_items: int = sys.maxsize) -> Iterator[Any]:
@@ -69,7 +60,7 @@ def variables_of(function: FunctionType) -> Iterator[tuple[str, Any]]:
 
 
 def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
-    """The ids of the containers in the variables around a class."""
+    """The ids of the containers in the variables around a class, and in those that are its instances."""
     modules = [
         getattr(sys.modules.get(cls.__module__), "__dict__", {}),
         *(each.__globals__ for each in methods),
@@ -78,6 +69,11 @@ def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
     roots += [default for each in methods for default in (each.__defaults__, each.__kwdefaults__)]
     for module in {id(each): each for each in modules}.values():
         roots += [value for name, value in module.copy().items() if name != "__builtins__"]
+    roots += [
+        object.__getattribute__(each, "__dict__")
+        for each in roots
+        if type.__subclasscheck__(cls, type(each)) and cls.__dictoffset__
+    ]
     return set(map(id, containers_in(roots, _MAX_SEARCHED)))
 
 
@@ -117,7 +113,7 @@ def find(
     """The containers in a call's variables that its classes hold too. `tables` has each class's, by id."""
     found = {}
     for name, value in itertools.chain(of_methods, *map(variables_of, code)):
-        for each in containers_in([value]):
+        for each in reached_from(value).values():
             if places := list({place: None for table in tables for place in table.get(id(each), ())}):
                 if any(place.number is None for place in places):
                     raise refusal(name, each, places)

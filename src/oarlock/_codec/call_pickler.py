@@ -244,7 +244,7 @@ class CallPickler(Pickler):
             if sent.constants:
                 held |= sent.constants
             has_data, has_changed = has_data or bool(sent.with_data), has_changed or bool(sent.changes)
-        if has_data and aliases.has_container(self.captures):
+        if has_data:
             self._find_aliases()
         self._refuse_second_names()
         if shared or self.stand_ins or (held and not held.keys().isdisjoint(pickled(self))):

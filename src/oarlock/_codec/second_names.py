@@ -14,9 +14,8 @@ from typing import Any
 
 import numpy as np
 
-from oarlock._codec import aliases, cached, constants
+from oarlock._codec import aliases, constants
 from oarlock._codec.classes import ClassRecord
-from oarlock._codec.contents import is_mutable
 from oarlock._codec.tensors import is_tensor
 
 _WITH_NATIVE_STATE = "array", "itertools", "numpy.random"
@@ -24,7 +23,7 @@ _WITH_NATIVE_STATE = "array", "itertools", "numpy.random"
 
 def objects_in(value: Any) -> dict[int, Any]:
     """By id, those in it whose changes would show through another name."""
-    found = cached.objects_in(value, lambda each: type(each) is not FunctionType and is_mutable(each))
+    found = aliases.reached_from(value)
     fixed = {id(each.keywords) for each in found.values() if type(each) is partial}
     return {key: each for key, each in found.items() if key not in fixed and _has_state(each)}
 
