@@ -810,3 +810,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An `aio` call fell out of its `exclusive` block](an-aio-call-fell-out-of-its-block.md) | The block's end now waits for the calls that began in it. |
 | [A waiting result hid a hung worker](a-waiting-result-hid-a-hung-worker.md) | Requests that wait for another line's result now count against that line. |
 | [A global object that held its class's default was refused](a-global-object-with-its-classs-default-was-refused.md) | The list now arrives as one, at any depth in a variable. |
+| [A sent model returned no hidden states](a-sent-model-returned-no-hidden-states.md) | transformers registers a class only when it builds one. |

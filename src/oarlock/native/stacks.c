@@ -26,7 +26,8 @@ static void dump_safely(int number) {
     sigaction(SIGSEGV, &guard, &on_segv), sigaction(SIGBUS, &guard, &on_bus);
     if (!sigsetjmp(escape, true)) dumper.sa_handler(number);
     sigaction(SIGSEGV, &on_segv, NULL), sigaction(SIGBUS, &on_bus, NULL);
-    reader = 0, errno = callers_errno;
+    reader = 0;
+    errno = callers_errno;
 }
 
 static PyObject *py_guard_stack_dumps(PyObject *module, ARGUMENTS) {
