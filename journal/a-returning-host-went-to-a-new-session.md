@@ -9,6 +9,7 @@
 **A wrong guess.** We suspected the limit of 30 s on a recovery's place. But the slot was on the host that returned, and the place on the other had held.
 
 **Fix.** Agents say who is first in their line. While that is a recovery on any host, other searches leave alone a host that their process has found dead or silent in the last 12 s. They still join its line.
+At first a waiter heard who was first only at its next renewal, and the test failed 6 runs of 25. Agents now tell it at once.
 
 **Cost.** If the recovery cannot use that host, its slots stay idle for those 12 s. An agent's answer has another field. A program that never saw the loss [can still be first](a-new-session-can-pass-a-recovery.md).
 

@@ -43,6 +43,7 @@ class Reservation:
     """These two are from its last `Take`."""
     offered: tuple[int, int] = 0, 0
     """What it was last told is free for it, and set aside for others."""
+    told_first: tuple[float, ...] = ()
     claim: Claim | None = None
     relay: RelayHandle | None = None
     asked: int = 0
@@ -152,6 +153,9 @@ class Reservations:
                     relay.explain(request.cause)
                     relay.kill()
         self._answer(reservation)
+        for waiting in self if reservation.wanted else ():
+            if waiting.wanted and reservation.order < waiting.told_first:
+                self._answer(waiting)
 
     def _readings(self) -> list[Reading]:
         """A generation that runs here is shown before its controller has said anything of it."""
@@ -185,6 +189,7 @@ class Reservations:
             reservation.slots *= reservation.keeps_slots
         reservation.note_printed()
         free, set_aside = reservation.offered = self._offer_to(reservation)
+        reservation.told_first = min((each.order for each in self if each.wanted), default=())
         held = Held(
             reservation.name,
             reservation.slots,
@@ -197,7 +202,7 @@ class Reservations:
             reservation.printed_bytes,
             namesakes=reservation.namesakes,
             set_aside=set_aside,
-            first_in_line=min((each.order for each in self if each.wanted), default=()),
+            first_in_line=reservation.told_first,
         )
         reservation.connection.post(pack(held, reservation.carried_out))
 
