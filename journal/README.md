@@ -638,6 +638,12 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A marker's name was guessed, and it became another](a-markers-name-was-guessed.md) | A nearby word, or a variable, passed for its name. |
 | [A search that was cut short named a marker](a-search-that-was-cut-short-named-a-marker.md) | The routes that it had found passed for all of them. |
 | [A module's marker was restored as a stranger](a-modules-marker-was-restored-as-a-stranger.md) | Only the controller named markers. |
+| [A cut that healed host by host lost a supervisor's weights](a-cut-that-healed-host-by-host-lost-weights.md) | A renewal released the long claim, and that news travelled without the short one. |
+| [An update during a cut pinned the old weights](an-update-during-a-cut-pinned-old-weights.md) | Their release was forgotten before the cut holder returned. |
+| [A busy program's death pinned its weights](a-busy-programs-death-pinned-its-weights.md) | Its connections were reset, which did not pass for a death. |
+| [A replacement host never got its copy back](a-replacement-host-never-got-its-copy-back.md) | Only the drained host and its successors knew what `--to` had allowed. |
+| [A failed save was kept after a cut](a-failed-save-was-kept-after-a-cut.md) | Its release was sent once, into the cut. |
+| [A whole value stayed reported as lost](a-whole-value-stayed-reported-as-lost.md) | One missed search forgot where its part had been. |
 | [The search for a marker stopped renewals](a-search-for-a-marker-stopped-renewals.md) | It visited all of a script's data. |
 | [A stall before a cut lost a supervisor's weights](a-stall-before-a-cut-lost-a-supervisors-weights.md) | Hanging up on a silent agent looked like the program's end. |
 | [A marker in a namespace was restored as a stranger](a-marker-in-a-namespace-was-a-stranger.md) | The search for its names entered too few kinds of object. |

@@ -138,30 +138,70 @@ def test_slow_messages_between_holders_do_not_keep_putting_off_an_expiry(monkeyp
     assert not fleet.holders_at(TTL_S + 1)
 
 
+def see_death(holds, now_s):
+    holds.hear_of_death(holds.changed["save"], "update", now_s)
+
+
+def test_a_renewal_elsewhere_takes_nothing_from_a_holder_that_is_still_cut_off(monkeypatch):
+    fleet = Fleet(monkeypatch, copies=2)
+    for host in "a:1", "b:1":
+        fleet[host].renew("save", "update", 0)
+        fleet.check(host)
+    fleet.now_s = 1000
+    assert len(fleet.holders_at(1000)) == 2
+    fleet["a:1"].renew("save", "update", 1000)
+    fleet.check("b:1")
+    assert len(fleet.holders_at(50_000)) == 2
+
+
+def test_a_supervisor_that_was_taken_for_dead_has_time_to_claim_anew(monkeypatch):
+    fleet = Fleet(monkeypatch, copies=2)
+    fleet["a:1"].renew("save", "update", 0)
+    fleet.check("a:1")
+    fleet.now_s = 1000
+    assert len(fleet.holders_at(1000)) == 2
+    see_death(fleet["a:1"], 1000)
+    fleet.check("b:1")
+    fleet["a:1"].renew("save", "update", 1000)
+    fleet.check("a:1")
+    assert len(fleet.holders_at(50_000)) == 2
+
+
+def test_a_holder_that_returns_after_the_time_to_live_hears_that_a_claim_was_released(monkeypatch):
+    fleet = Fleet(monkeypatch, copies=2)
+    for host in "a:1", "b:1":
+        fleet[host].renew("save", "update", 0)
+    fleet["a:1"].release("save", "update", 0)
+    fleet.now_s = 1000
+    assert fleet.holders_at(1000) == ["b:1"]
+    fleet.check("b:1")
+    assert not fleet.holders_at(1000)
+
+
 @pytest.mark.parametrize("fate", ["pauses", "dies", "pauses during a move"])
 def test_a_supervisors_claim_outlasts_its_pause_but_not_its_death(monkeypatch, fate):
-    fleet, connection = Fleet(monkeypatch, copies=1), object()
-    fleet["a:1"].renew("save", "update", 0, tie=connection)
+    fleet = Fleet(monkeypatch, copies=1)
+    fleet["a:1"].renew("save", "update", 0)
     fleet.now_s = now_s = 1000
     assert fleet.holders_at(now_s)
     if fate == "pauses during a move":
         move_and_meanwhile(fleet, bool)
+    if fate == "dies":
+        see_death(fleet["a:1"], now_s)
     else:
-        fleet["a:1"].untie("save", "update", connection, now_s, has_ended=fate == "dies")
-    if fate != "dies":
         (holder,) = fleet.holders_at(now_s := 50_000)
-        fleet[holder].renew("save", "update", now_s, tie=connection)
-        fleet[holder].untie("save", "update", connection, now_s, has_ended=True)
+        fleet[holder].renew("save", "update", now_s)
+        see_death(fleet[holder], now_s)
     assert fleet.holders_at(now_s + TTL_S - 1)
     assert not fleet.holders_at(now_s + TTL_S)
 
 
 def test_a_supervisors_death_reaches_the_host_that_its_value_has_just_moved_to(monkeypatch):
-    fleet, connection = Fleet(monkeypatch, copies=1), object()
-    fleet["a:1"].renew("save", "update", 0, tie=connection)
+    fleet = Fleet(monkeypatch, copies=1)
+    fleet["a:1"].renew("save", "update", 0)
     move_and_meanwhile(fleet, bool)
     assert fleet.holders_at(0) == ["b:1"]
-    fleet["a:1"].untie("save", "update", connection, 0, has_ended=True)
+    see_death(fleet["a:1"], 0)
     fleet.check("a:1")
     assert not fleet.holders_at(TTL_S)
 

@@ -14,14 +14,16 @@ import pytest
 import oarlock
 from oarlock._controller.saved import restore
 from oarlock._controller.saved.client import holds_client
+from oarlock._controller.saved.save import Save
 from oarlock._controller.saved.search import Search
 from oarlock._io.callers import Callers
 from oarlock._io.secret import load_secret
-from oarlock._protocol.holds import Confirm, Renew
+from oarlock._protocol.holds import Confirm, Look, Release, Renew
+from oarlock.errors import ChannelTimeout
 from tests.saved.agents import PATIENCE_S, await_values, held
 from tests.saved.values import check, noise, save
-from tests.support.fleet import paused
-from tests.support.sessions import python
+from tests.support.fleet import paused, until
+from tests.support.sessions import python, run
 
 
 def test_a_saves_tidying_spares_a_copy_that_has_moved_to_a_host_that_refused_it(agents, monkeypatch):
@@ -76,8 +78,59 @@ def test_hanging_up_on_a_stalled_holder_does_not_pass_for_the_programs_end(agent
     assert not ask(claim).released
     with paused(agents.processes[host].pid):
         assert "silent" in str(heard.get(timeout=PATIENCE_S))
-    (stand_in,) = ask(claim).released  # It has kept the value until now, and would have for a day.
-    assert stand_in.startswith("update/")
+    held(host)
+    assert not ask(claim).released  # A death would have released its stand-in.
+
+
+def test_a_supervisor_that_dies_with_answers_unread_is_seen_to_end(agents):
+    program = """
+        import gc, os, select, sys, threading, oarlock
+        from oarlock._controller.saved.client import holds_client
+        from oarlock._io.callers import PING
+        from tests.saved.values import save
+
+        def die():
+            for caller in holds_client().hosts._callers.values():
+                caller._connection.post(PING)
+                select.select([caller._connection.channel.stream.read_fd], [], [], 10)
+            os._exit(0)
+
+        def die_once_all_is_answered():
+            callers = [each for each in gc.get_objects() if type(each).__name__ == "Caller"]
+            holds_client().loop.after(0.1, die_once_all_is_answered if any(e._open for e in callers) else die)
+
+        with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:]) as supervisor:
+            saved = save(supervisor.current(), 1)
+            supervisor.update(lambda session: session.restore(saved))
+            print(saved._terms.id, flush=True)
+            holds_client().soon(die_once_all_is_answered)
+            threading.Event().wait()
+    """
+
+    def released():
+        client.soon(lambda: client.hosts.ask(*hosts, load_secret(), look, answers.put))
+        return answers.get(timeout=PATIENCE_S).released
+
+    client, answers = holds_client(), queue.SimpleQueue()
+    look = Look(run(program, *(hosts := agents.add(1))).strip())
+    until(released, 15)
+
+
+def test_a_save_that_fails_after_a_host_has_confirmed_it_keeps_nothing(agents, monkeypatch):
+    def ask_through_a_cut(callers, host, secret, request, on_answer):
+        if isinstance(request, Confirm | Release):
+            sent = request if isinstance(request, Confirm) else Renew("")
+            return ask(callers, host, secret, sent, lambda _: on_answer(ChannelTimeout("it was silent")))
+        return ask(callers, host, secret, request, on_answer)
+
+    ask, hosts = Callers.ask, agents.add(1)
+    monkeypatch.setattr(Save, "_give_up", bool)  # It stops with the generation, which such a cut ends.
+    with monkeypatch.context() as patch, oarlock.Session(1, hosts=hosts) as session:
+        patch.setattr(Callers, "ask", ask_through_a_cut)
+        with pytest.raises(oarlock.Unavailable):
+            save(session, 1)
+        assert held(*hosts).values == 1
+    await_values(hosts, [0])
 
 
 @pytest.fixture

@@ -88,6 +88,16 @@ def test_a_drain_says_that_there_is_no_room_and_then_moves_all_to_a_new_host(age
     await_values([new, *small], [0, 0])
 
 
+def test_a_host_that_a_drain_named_gets_its_copies_again_after_a_restart(agents):
+    saves, (new,) = save_two(hosts := agents.add(2)), agents.add(1)
+    cli("drain", hosts[0], "--wait", "--to", new).check_returncode()
+    for host in hosts[0], new:
+        agents.stop(host, signal.SIGTERM)
+    await_values([hosts[1], *agents.start(new)], [2, 2])
+    agents.stop(hosts[1])
+    check_on(new, saves)
+
+
 def test_hosts_that_drain_together_do_not_count_on_each_other(agents):
     saves = save_two(hosts := agents.add(4))
     for host in (old := saves[LARGE].hosts):
@@ -177,7 +187,7 @@ def test_a_released_claim_is_not_revived_by_a_holder_that_missed_the_release():
     holds.renew("save", "update", 1)
     holds.release("save", "", 2)
     assert holds.share(Share("save", "a:1", "b:1", 2, {}, {"": 900}, ()), 3).released == ("",)
-    assert hold.claims == {"update": 601}
+    assert hold.claims == {"update": 601, "update/0": 1 + 24 * 3600}
 
 
 def test_equal_parts_take_room_once_until_the_last_save_of_them_goes():
@@ -213,6 +223,11 @@ def test_a_part_is_missed_after_both_have_moved_but_not_for_moving(agents):
     with paused(agents.processes[new[0]].pid):
         until(lambda: held(new[1]).broken_values, PATIENCE_S)
     until(lambda: not any(held(host).broken_values for host in new), PATIENCE_S)
+    for host in old:  # Nothing else now leads to that part.
+        agents.stop(host)
+    with paused(agents.processes[new[0]].pid):
+        until(lambda: held(new[1]).broken_values, PATIENCE_S)
+    until(lambda: not held(new[1]).broken_values, PATIENCE_S)
 
 
 def test_holders_of_a_part_that_is_equal_on_all_ranks_keep_in_touch_with_only_a_few(agents):

@@ -87,7 +87,6 @@ class Check:
     def _have_the_last_word(self) -> _Rounds:
         """The others may have gone since they answered, and the claims may have changed."""
         for _ in range(_LAST_WORDS):
-            self._holds.hand_over(self.hold, time.monotonic())
             told = dict(self.hold.claims)
             yield from self._share({host for hosts in self._holders.values() for host in hosts})
             now = self.hold.claims
@@ -146,7 +145,8 @@ class Check:
         claims = {claim: expiry_s - time.monotonic() for claim, expiry_s in hold.claims.items()}
         news = hold.address, hold.terms.copies, places, claims, self._holds.released(hold.terms.id)
         renewals = {claim: tokens[-1] for claim, tokens in hold.renewals.items()}
-        answers = yield [(host, Share(hold.terms.id, host, *news, renewals)) for host in reachable]
+        spares = [] if hold.terms.is_findable else hold.terms.spares
+        answers = yield [(host, Share(hold.terms.id, host, *news, renewals, spares)) for host in reachable]
         for host, (caller, held) in zip(reachable, answers, strict=True):
             for name in self._holders.keys() & held.names:
                 self._holders[name][host] = caller.identity

@@ -49,7 +49,7 @@ from oarlock._protocol.holds import (
 from oarlock.errors import ChannelTimeout, CorruptFrame, OarlockError, PeerClosed
 
 _PING = decoder_for(bool | None)
-"""False is `callers.GIVING_UP`."""
+"""False is `callers.GIVING_UP`, and True is a ping that wants no echo."""
 _SWEEP_S = 0.5
 _ORPHANED_S = 2.0
 """How long an offer outlasts its generation, so that a save can finish while its session closes."""
@@ -220,7 +220,8 @@ class _Client:
     def __init__(self, loop: Loop, server: HoldServer) -> None:
         self._loop, self._server, self._holds = loop, server, server.holds
         self._unconfirmed: set[str] = set()
-        self._tied: set[tuple[str, str]] = set()
+        self._claimed: dict[tuple[str, str], Hold] = {}
+        """By save and claim, what a supervisor has renewed here."""
 
     def begin(self, stream: ByteStream) -> None:
         try:
@@ -235,9 +236,9 @@ class _Client:
         for _, _, number, payload in frames:
             if number:
                 self._read(payload, partial(self._answer, number))
-            elif unpack(payload, _PING) is False:
+            elif (ping := unpack(payload, _PING)) is False:
                 return self._end(ChannelTimeout("its caller gave up"))
-            else:
+            elif ping is None:
                 self._connection.post(PING)
 
     def _read(self, payload: bytes, answer: Callable[[Held], None]) -> None:
@@ -264,9 +265,9 @@ class _Client:
             if held.names:
                 self._unconfirmed.discard(request.id)
         elif isinstance(request, Renew):
-            if request.claim != SAVERS_CLAIM:
-                self._tied.add((request.id, request.claim))
-            answer(self._holds.renew(request.id, request.claim, time.monotonic(), request.token, self))
+            if request.claim != SAVERS_CLAIM and (hold := self._holds.by_id.get(request.id)):
+                self._claimed[request.id, request.claim] = hold
+            answer(self._holds.renew(request.id, request.claim, time.monotonic(), request.token))
         elif isinstance(request, Look):
             answer(self._holds.look(request.id))
         elif isinstance(request, Signpost):
@@ -284,14 +285,17 @@ class _Client:
                     )
                 )
             else:
-                self._tied.discard((request.id, request.claim))
+                self._claimed.pop((request.id, request.claim), None)
                 answer(self._server.release(request))
 
     def _end(self, error: OarlockError) -> None:
         self._connection.close()
         self._watchdog.stop()
-        for save, claim in self._tied:  # A firewall can reset a connection, but does not close it in order.
-            self._holds.untie(save, claim, self, time.monotonic(), isinstance(error, PeerClosed))
+        if isinstance(
+            error, PeerClosed
+        ):  # A firewall can reset a connection, but does not close it in order.
+            for (_, claim), claimed in self._claimed.items():
+                self._holds.hear_of_death(claimed, claim, time.monotonic())
         for save in self._unconfirmed:
             if (hold := self._holds.by_id.get(save)) and not hold.claims:
                 self._holds.remove(hold, hold.parts)

@@ -3,9 +3,8 @@
 Nothing is evicted. Equal parts are stored and counted once, for as long as any hold has them. A part counts
 from the moment that it is asked for, so one that is still being copied is sure of its room.
 
-A supervisor's claim is *tied* to the connection that renews it, and lasts as long as that. If the connection
-falls silent or is reset, or the hold leaves this host, the program may still be alive. The claim then gets a
-*stand-in*, which is a long claim that ends when the program is next heard from, or is seen to end.
+A supervisor that is not heard from may still be alive. So each renewal of its claim also renews a *stand-in*,
+which is a claim that lasts a day. That is released with the claim, or by a host that sees the program end.
 """
 
 from __future__ import annotations
@@ -21,12 +20,21 @@ from dataclasses import dataclass, field
 
 from oarlock._host.shard_server import Entry
 from oarlock._protocol.hold_addresses import is_here
-from oarlock._protocol.holds import OWN_FILE_BYTES, SAVERS_CLAIM, Held, NextPart, Part, Share, Terms
+from oarlock._protocol.holds import (
+    OWN_FILE_BYTES,
+    SAVERS_CLAIM,
+    STAND_IN_S,
+    Held,
+    NextPart,
+    Part,
+    Share,
+    Terms,
+)
 
 MAX_HOLDS = 250_000
 SLACK_S = 0.25
 """Holders agree on an expiry only this closely."""
-_LEAST_TIED_S, _STAND_IN_S = 20.0, 24 * 3600.0
+_LEAST_KEPT_S = 20.0
 _REMEMBERED_RENEWALS, _REMEMBERED_CLAIMS, _SIGNPOSTS = 8, 64, 8
 
 
@@ -66,7 +74,7 @@ class Hold:
         return {*self.peers, *self.signposts}
 
     def life_s(self, claim: str) -> float:
-        return self.terms.ttl_s if claim == SAVERS_CLAIM else max(self.terms.ttl_s, _LEAST_TIED_S)
+        return self.terms.ttl_s if claim == SAVERS_CLAIM else max(self.terms.ttl_s, _LEAST_KEPT_S)
 
     @property
     def peers(self) -> set[str]:
@@ -92,8 +100,12 @@ def _principal(claim: str) -> str:
     return claim.partition("/")[0]
 
 
-def _stand_ins(hold: Hold, claim: str) -> list[str]:
-    return [each for each in hold.claims if each != claim == _principal(each)]
+def _stand_ins(claims: Iterable[str], claim: str) -> list[str]:
+    return [each for each in claims if each != claim == _principal(each)]
+
+
+def _number(stand_in: str) -> int:
+    return int(stand_in.partition("/")[2], 16)
 
 
 class Holds:
@@ -108,8 +120,6 @@ class Holds:
         """Those to which a handle may not lead, at least from another machine."""
         self._elsewhere = OrderedDict[str, list[str]]()
         """Where to send a search. Only their number ends these, since a renewal may pass this host by."""
-        self._ties: dict[tuple[str, str], tuple[object, Hold]] = {}
-        """The connection of each save's claim, and the hold, which may have moved away."""
         self.owners_bytes = Counter[str]()
         self.changed: dict[str, Hold] = {}
         """Those of which the other holders have yet to hear. They may have gone from here."""
@@ -224,6 +234,7 @@ class Holds:
     def share(self, news: Share, sent_s: float) -> Held:
         if hold := self.by_id.get(news.id):
             hold.address, hold.terms.copies = hold.address or sys.intern(news.address), news.copies
+            self.allow(hold, news.spares)
             for claim, left_s in news.claims.items():
                 token = news.renewals.get(claim, b"")
                 # A renewal that came back from another holder would gain that message's delay, each time.
@@ -252,16 +263,14 @@ class Holds:
         hold = self.by_id.get(save)
         return self._answer(save, hold.held() if hold and hold.claims else Held())
 
-    def renew(self, save: str, claim: str, now_s: float, token: bytes = b"", tie: object = None) -> Held:
+    def renew(self, save: str, claim: str, now_s: float, token: bytes = b"") -> Held:
         if not (hold := self.by_id.get(save)) or not hold.claims:
             return self._answer(save, Held())
         if SAVERS_CLAIM in hold.claims:
             self._claim(hold, SAVERS_CLAIM, now_s + hold.terms.ttl_s, token)
         if claim != SAVERS_CLAIM and not self._is_released(save, claim):
             self._claim(hold, claim, now_s + hold.life_s(claim), token)
-            self._ties[save, claim] = tie, hold
-            for stand_in in _stand_ins(hold, claim):
-                self.release(save, stand_in, now_s)
+            self._claim(hold, self._stand_in(hold, claim), now_s + STAND_IN_S, token)
         return self._answer(save, hold.held() if claim in hold.claims else Held(hosts=[*hold.peers]))
 
     def _claim(self, hold: Hold, claim: str, expiry_s: float, token: bytes = b"") -> None:
@@ -269,25 +278,16 @@ class Holds:
         hold.renewals[claim] = *hold.renewals.get(claim, ())[-_REMEMBERED_RENEWALS:], token or os.urandom(8)
         self._next_expiry_s = min(self._next_expiry_s, expiry_s)
 
-    def untie(self, save: str, claim: str, tie: object, now_s: float, has_ended: bool) -> None:
-        if (save, claim) not in self._ties or self._ties[save, claim][0] is not tie:
-            return
-        hold = self.by_id.get(save, self._ties.pop((save, claim))[1])
-        if claim in hold.claims:
-            self._claim(hold, claim, now_s + hold.life_s(claim))
-            if not has_ended:
-                return self._stand_in(hold, claim, now_s)
-            for stand_in in _stand_ins(hold, claim):
-                self._release(hold, stand_in, now_s)
+    def _stand_in(self, hold: Hold, claim: str) -> str:
+        """All holders use one name. If its program was wrongly taken for dead, the next number serves."""
+        gone = [_number(each) + 1 for each in _stand_ins(self.released(hold.terms.id), claim)]
+        return f"{claim}/{max([0, *gone, *map(_number, _stand_ins(hold.claims, claim))]):x}"
 
-    def hand_over(self, hold: Hold, now_s: float) -> None:
-        """Its next holders have none of this host's connections."""
-        for claim in [each for each in hold.claims if (hold.terms.id, each) in self._ties]:
-            self._stand_in(hold, claim, now_s)
-
-    def _stand_in(self, hold: Hold, claim: str, now_s: float) -> None:
-        if not _stand_ins(hold, claim):
-            self._claim(hold, f"{claim}/{os.urandom(4).hex()}", now_s + _STAND_IN_S)
+    def hear_of_death(self, hold: Hold, claim: str, now_s: float) -> None:
+        """Of a claim's program. The hold may have moved away, and then its next holders are told."""
+        hold = self.by_id.get(hold.terms.id, hold)
+        for stand_in in _stand_ins(hold.claims, claim):
+            self._release(hold, stand_in, now_s)
 
     def released(self, save: str) -> tuple[str, ...]:
         return self._released[save][1] if save in self._released else ()
@@ -296,7 +296,6 @@ class Holds:
         return not {claim, _principal(claim)}.isdisjoint(self.released(save))
 
     def release(self, save: str, claim: str, now_s: float) -> Held:
-        self._ties.pop((save, claim), None)
         had = self.look(save)
         if hold := self.by_id.get(save):
             self._release(hold, claim, now_s)
@@ -305,6 +304,8 @@ class Holds:
     def _release(self, hold: Hold, claim: str, now_s: float) -> None:
         released = self.released(save := hold.terms.id)
         ended = [each for each in hold.claims if claim in (each, _principal(each))]
+        if ended and claim != _principal(claim):  # If the program lives after all, it needs time to renew.
+            self._claim(hold, _principal(claim), now_s + hold.life_s(claim))
         if hold.claims and claim not in released:
             until_s = max(
                 now_s + hold.life_s(claim),
@@ -312,7 +313,9 @@ class Holds:
                 *map(hold.claims.__getitem__, ended),
             )
             # The saver's stays last, so it is never the one that is forgotten.
-            claims = sorted([*released, claim], key=SAVERS_CLAIM.__eq__)[-_REMEMBERED_CLAIMS:]
+            claims = sorted(dict.fromkeys([*released, *ended, claim]), key=SAVERS_CLAIM.__eq__)[
+                -_REMEMBERED_CLAIMS:
+            ]
             self._released[save] = until_s, tuple(claims)
         if ended:
             self.changed[save] = hold
@@ -325,13 +328,11 @@ class Holds:
             self.remove(hold, hold.parts)
 
     def expire(self, now_s: float) -> None:
-        for save, claim in self._ties:
-            hold = self.by_id.get(save)
-            if hold and hold.claims.get(claim, math.inf) < now_s + hold.life_s(claim) / 2:
-                self._claim(hold, claim, now_s + hold.life_s(claim))
         released = self._released
         while released and (len(released) > MAX_HOLDS or next(iter(released.values()))[0] <= now_s):
             released.popitem(last=False)
+        if released:  # One that is remembered for a day must not hold up the rest.
+            released.move_to_end(next(iter(released)))
         if now_s < self._next_expiry_s:
             return
         expired, self._next_expiry_s = [], math.inf

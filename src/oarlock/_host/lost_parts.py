@@ -52,7 +52,7 @@ class LostParts:
     def _look_for(self, hold: Hold, part: NextPart) -> None:
         def end(found: list[str]) -> None:
             self._searching.remove(key)
-            part.hosts = found
+            part.hosts = found or part.hosts
             if found:
                 self._misses.pop(key, None)
             else:

@@ -35,6 +35,7 @@ PING = pack(None)
 """Has the number 0. A caller sends it regularly, and the far end sends it back."""
 GIVING_UP = pack(False)
 """A last ping, which says that the caller hangs up for a fault, and not because its program has ended."""
+_QUIET_PING = pack(True)
 _TICK_S, _LOOKUP_POLL_S = 0.25, 0.005
 _IDLE_S = 5.0
 
@@ -172,6 +173,8 @@ class Caller:
         self._numbers, self._idle_s = itertools.count(1), 0.0
         self.watchers: set[Callable[[OarlockError], object]] = set()
         """They keep the connection open, and hear if it fails."""
+        self.is_quiet = False
+        """If so, pings get no echo. A process that dies with bytes unread resets its connection."""
         self.identity = self.address = self.own_ip = self._far_ip = ""
         """Once it has answered: which process that was, its numeric address, and this end's."""
 
@@ -213,7 +216,9 @@ class Caller:
         self._idle_s = 0 if self._open or self.watchers else self._idle_s + _TICK_S
         if self._idle_s > _IDLE_S:
             return self._end(None)
-        self._unsent.append(PING)
+        if is_quiet := self.is_quiet and not self._open:
+            self._watchdog.feed()
+        self._unsent.append(_QUIET_PING if is_quiet else PING)
         self._flush()
         self._loop.after(_TICK_S, self._tick)
 

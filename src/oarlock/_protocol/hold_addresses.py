@@ -42,7 +42,7 @@ def translate(message: Request | Held, own_ip: str, far_ip: str) -> None:
         case Confirm():
             message.spares = [*map(meant, message.spares)]
         case Share():
-            message.sender = meant(message.sender)
+            message.sender, message.spares = meant(message.sender), [*map(meant, message.spares)]
         case Signpost():
             message.holder = meant(message.holder)
         case Held():

@@ -26,6 +26,8 @@ if TYPE_CHECKING:  # Agents import no NumPy.
 ROUTE = "holds"
 """Of connections to the agent's port, which `_io/callers.py` makes. Each request is answered with `Held`."""
 SAVERS_CLAIM = ""
+STAND_IN_S = 24 * 3600.0
+"""How long hosts keep what a supervisor has claimed, while they hear nothing of it."""
 VERSION = 2
 """Of these messages. Oarlock 0.7.0 has version 1."""
 OWN_FILE_BYTES = 2 << 20
@@ -110,11 +112,13 @@ class Share(Struct, tag=True, array_like=True):
     released: tuple[str, ...]
     renewals: dict[str, bytes] = {}
     """For each claim, the `Renew.token` from which its time counts."""
+    spares: list[str] = []
+    """The sender's, if a drain may have added to them."""
 
 
 class Renew(Struct, tag=True, array_like=True):
     """Restarts the time to live of the saver's claim. Any other claim that it names is renewed or made,
-    and then lasts for as long as this connection too."""
+    and then outlasts silence. An orderly close of this connection means that its program has ended."""
 
     id: str
     claim: str = SAVERS_CLAIM

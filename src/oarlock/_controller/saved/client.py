@@ -12,7 +12,8 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from oarlock._controller.commands.futures import CallbackThread
 from oarlock._controller.program_exit import AtExit
@@ -24,16 +25,18 @@ from oarlock._os.limits import naming_limits
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 from oarlock._protocol.hold_addresses import translate
-from oarlock._protocol.holds import HELD, ROUTE, Held
+from oarlock._protocol.holds import HELD, ROUTE, STAND_IN_S, Held, Release
 from oarlock._protocol.timing import PING_S
+from oarlock.errors import OarlockError
 
 _TURN_S = 0.05
+_RETRY_S, _BACK_OFF = 1.0, 0.1
 
 
 class HoldsClient:
     def __init__(self) -> None:
         self.loop, self._pid = Loop(), os.getpid()
-        self.hosts = Callers[Held](self.loop, ROUTE, HELD, translate, LOOKUP_S)
+        self.hosts = self.new_callers()
         self.sweeps = Sweeps(self.loop, self.hosts, self.soon)
         self.callbacks = CallbackThread()
         self.unfinished: set[object] = set()
@@ -49,6 +52,26 @@ class HoldsClient:
         self.loop.every(PING_S, lambda: [chore() for chore in self.chores.copy()])
         start_thread("oarlock-holds", self._run)
         AtExit(self.finish).register()
+
+    def new_callers(self) -> Callers[Held]:
+        return Callers[Held](self.loop, ROUTE, HELD, translate, LOOKUP_S)
+
+    def release_on(self, hosts: Iterable[str], secret: bytes, request: Release, within_s: float) -> None:
+        """Asks each until it answers, and so any that they name. Call it on this thread."""
+        asked, began_s = set[str](), time.monotonic()
+
+        def ask(host: str) -> None:
+            asked.add(host)
+            self.hosts.ask(host, secret, request, partial(hear, host))
+
+        def hear(host: str, answer: Held | OarlockError) -> None:
+            if isinstance(answer, Held):
+                for other in {*answer.hosts} - asked:
+                    ask(other)
+            elif (waited_s := time.monotonic() - began_s) < min(within_s, STAND_IN_S):
+                self.loop.after(max(_RETRY_S, waited_s * _BACK_OFF), partial(ask, host))
+
+        hear("", Held(hosts=list(hosts)))
 
     def soon(self, job: Callable[[], object], may_be_long: bool = False) -> None:
         """Other jobs, and the hosts' answers, pass those that may be long."""

@@ -13,11 +13,11 @@ from typing import TYPE_CHECKING
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.search import Search
-from oarlock._io.callers import Caller
+from oarlock._io.callers import Caller, Callers
 from oarlock._io.secret import load_secret
-from oarlock._protocol.holds import Part, Release, Renew, Terms
+from oarlock._protocol.holds import STAND_IN_S, Held, Part, Release, Renew, Terms
 from oarlock._version import VERSION
-from oarlock.errors import ChannelTimeout, OarlockError
+from oarlock.errors import OarlockError
 
 if TYPE_CHECKING:
     from oarlock._controller.saved.contents import Contents
@@ -27,7 +27,7 @@ FORMAT = 2
 """Of a pickled `Saved`. Format 1, of Oarlock 0.7.0, is a plain pickle of its fields. Users store both, so
 the names that they hold must stay, and a new field needs a default."""
 RENEWALS_A_LIFE = 4
-_LONGEST_GAP_S, _RECONNECT_S, _LONGEST_RETRY_S = 5.0, 0.25, 3600.0
+_LONGEST_GAP_S, _RECONNECT_S = 5.0, 0.25
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -133,11 +133,13 @@ class Claim:
     """Keeps values alive until it is closed, even if their savers release them. Any thread may use it.
 
     It keeps its connections to their holders open. By those, they tell a paused program from a dead one.
+    Each also gets a quiet one, which a death closes in order however busy the program was.
     """
 
     id: str = field(default_factory=partial(secrets.token_hex, 8))
     _claimed: dict[Saved, bytes] = field(default_factory=dict)
     _callers: set[Caller] = field(default_factory=set)
+    _lifelines: dict[tuple[Saved, str], Caller] = field(default_factory=dict)
     _is_closed: bool = False
 
     def add(self, saved: Saved, secret: bytes) -> None:
@@ -157,13 +159,26 @@ class Claim:
 
     def _look(self, *values: Saved) -> None:
         for saved in () if self._is_closed else values:
-            saved._search(Renew(saved._terms.id, self.id), self._claimed[saved], self.stay_in_touch)
+            saved._search(
+                Renew(saved._terms.id, self.id), self._claimed[saved], partial(self.stay_in_touch, saved)
+            )
 
-    def stay_in_touch(self, search: Search) -> None:
+    def stay_in_touch(self, saved: Saved, search: Search) -> None:
         """With the holders that a renewal has found so far. Call it on the client's thread."""
         for host in () if self._is_closed else {*itertools.chain(*search.found.values())}:
             self._callers.add(caller := search.callers[host])
             caller.watchers.add(self._reconnect)
+            if (saved, host) not in self._lifelines:
+                self._open_lifeline(saved, host)
+
+    @cached_property
+    def _quiet_callers(self) -> Callers[Held]:
+        return holds_client().new_callers()
+
+    def _open_lifeline(self, saved: Saved, host: str) -> None:
+        caller = self._quiet_callers.ask(host, self._claimed[saved], Renew(saved._terms.id, self.id), bool)
+        self._lifelines[saved, host], caller.is_quiet = caller, True
+        caller.watchers.add(lambda _: self._lifelines.pop((saved, host), None))
 
     def _reconnect(self, _: OarlockError) -> None:
         self._callers = {each for each in self._callers if each.is_open}
@@ -173,15 +188,15 @@ class Claim:
         """Never blocks."""
         self._is_closed = True
         for saved in self._claimed.copy():
-            self._release(saved, _LONGEST_GAP_S)
+            self._release(saved)
 
-    def _release(self, saved: Saved, retry_s: float) -> None:
+    def _release(self, saved: Saved) -> None:
         def end(search: Search) -> None:
             while self._callers:
                 self._callers.pop().watchers.discard(self._reconnect)
+            while self._lifelines:
+                self._lifelines.popitem()[1].watchers.clear()
             # A holder that is cut off takes this program for paused.
-            is_cut_off = any(isinstance(each, ChannelTimeout) for each in search.errors.values())
-            if is_cut_off and not all(search.found.values()) and retry_s < _LONGEST_RETRY_S:
-                holds_client().loop.after(retry_s, partial(self._release, saved, 2 * retry_s))
+            holds_client().release_on(search.errors, secret, request, STAND_IN_S)
 
-        saved._tell(Release(saved._terms.id, self.id), self._claimed[saved], end)
+        saved._tell(request := Release(saved._terms.id, self.id), secret := self._claimed[saved], end)

@@ -117,9 +117,10 @@ class Placing:
         """By their identities."""
         self._identities = fleet.identities.copy()
         """Each save learns these anew, since a name may have led to the wrong host for a while."""
-        self._released: set[str] = set()
         self._rounds: Generator[_Round, list[Held], Places] | None = None
         self._restarts = _RESTARTS
+        self._may_last_s = 0.0
+        """Until a host has been asked to confirm, its copies go with their connection."""
 
     def begin(self) -> None:
         self._holders, self._rounds = {}, (rounds := self._plan())
@@ -156,6 +157,7 @@ class Placing:
             in_sight = [nexts[name] for name in names if name in nexts]
             return Confirm(save, groups, self._address(host), further, in_sight)
 
+        self._may_last_s = terms.ttl_s
         answers = yield [(host, confirmation(host, names)) for host, names in held.items()]
         for (host, names), answer in zip(held.items(), answers, strict=True):
             if not {*names} <= {*answer.names}:
@@ -249,12 +251,6 @@ class Placing:
         elif any(host in each.values() for each in self._holders.values()):
             self._end(_failure("lost a copy", {host: Held(problem=str(error))}))
 
-    def _release(self, answer: Held | OarlockError) -> None:
-        """On the hosts that it names. A copy that was confirmed may have moved."""
-        for host in {*answer.hosts} - self._released if isinstance(answer, Held) else ():
-            self._released.add(host)
-            self._hosts.ask(host, self._fleet.secret, Release(self._terms.id), self._release)
-
     def _stop(self) -> None:
         self._rounds = None
         while self._watchers:
@@ -264,7 +260,9 @@ class Placing:
     def _end(self, outcome: Places | OarlockError) -> None:
         self._stop()
         if isinstance(outcome, OarlockError):
-            self._release(Held(hosts=list(self._callers)))
+            holds_client().release_on(
+                self._callers, self._fleet.secret, Release(self._terms.id), self._may_last_s
+            )
         self._on_done(outcome)
 
 

@@ -138,7 +138,7 @@ class Restore:
     def _renew(self, on_change: Callable[[Search], object]) -> None:
         def hear(search: Search) -> None:
             if self._claim:
-                self._claim.stay_in_touch(search)
+                self._claim.stay_in_touch(self._saved, search)
             on_change(search)
 
         self._renewed_s = now_s = time.monotonic()
