@@ -38,6 +38,7 @@ class Traffic:
         self.folder, self.epoch, self.plan = folder, epoch, plan
         self.faults = [fault for fault in plan["faults"] if epoch == 0]
         self._has_queue_hang = any(fault["how"] == "queue" for fault in self.faults)
+        self._has_raise = any(fault["kind"] == "raise" for fault in self.faults)
         self.recorder = Recorder(folder, f"{epoch}-controller")
         self.stop, self.failed = threading.Event(), threading.Event()
         self.session, self._threads, self._old_ref = None, [], None
@@ -215,7 +216,10 @@ class Traffic:
         job = dict(verb=rng.choice(work.VERBS), ranks=ranks, root=rng.choice(ranks), rounds=0)
         job.update(length=int(2 ** rng.uniform(0, 15)), salt=rng.getrandbits(31))
         with self.recorder.call("exchange", tag=tag, job=job):
-            client.stream.call(worker.exchange, tag, job).get()
+            # After a command has raised, only a step's messages are allowed without `recover`.
+            with client.stream.step() if self._has_raise else contextlib.nullcontext():
+                ref = client.stream.call(worker.exchange, tag, job)
+            ref.get()
 
     def _push(self, client):
         """Pushes on any stream, uses the ref on this client's, and fetches one worker's value back."""

@@ -27,7 +27,7 @@ In the other, a new session took the slots of a service whose host was cut off f
 | `test_one_error_clears_the_commands_that_needed_its_result_on_any_stream` | A regression of the fix for other streams' swaps, in half its runs |
 | Two in `test_depth_under_trouble` | One patched a function that had gained an argument. One expected an ending where a refusal now comes first. |
 | `make chaos`: 7 runs of 420 (seeds 5, 6, 69, 3000000 twice, 3000003 and 3000008) | Probably a load of 130 to 250, since the checker itself lagged by up to 8.7 s. Each passed later under less. |
-| `make chaos` at 53fc0e1, on a quiet machine: seed 70 of 150 | **Not diagnosed.** After a rank's command was made to raise, its next `send` got `MessageRefused`, which the checker did not expect. |
+| `make chaos` at 53fc0e1, on a quiet machine: seed 70 of 150 | [Its load was one that the manual refuses.](the-fault-runs-sent-a-plain-message-after-a-raise.md) |
 | `test_a_save_that_failed_while_its_agent_was_out_of_reach_keeps_nothing` | Its stand-in for a function lacked a new argument. |
 | `test_a_request_that_one_replica_cannot_load_ends_nothing` | It raced with the news of its error, which now refuses other streams' sums. A gate holds that back. No independent check has read this change. |
 | `test_past_the_most_entries_the_least_recently_used_goes` | It timed out once at a load of 200. By itself it takes 16 s, as in 0.7.0. |

@@ -12,7 +12,7 @@ from functools import partial
 import pytest
 
 import oarlock
-from chaos import checks, plan, planted_bugs, sweep
+from chaos import checks, plan, planted_bugs, sweep, traffic, work
 from chaos.checks import store
 from chaos.cluster import ROOT
 from chaos.hangs import HANGS
@@ -101,3 +101,13 @@ def test_an_unanswered_add_may_count_once_but_not_twice():
     unanswered = request("add", 0, float("inf")) | dict(ok=False)
     assert not list(store.counter([unanswered, request("add", 1, 2, got=2)]))
     assert list(store.counter([unanswered, request("add", 1, 2, got=3)]))
+
+
+def test_the_loads_pipelines_are_of_a_kind_that_may_follow_a_planned_raise(monkeypatch, tmp_path):
+    monkeypatch.setattr(work, "VERBS", ["pipeline"])
+    load = traffic.Traffic(str(tmp_path), 0, plan.draw(70) | dict(listen=False, children=False, files=False))
+    assert [fault["kind"] for fault in load.faults] == ["raise"]
+    with oarlock.Session(2) as session:
+        load.start(lambda: session)
+        assert session.call(int, "x").fetch().exception()
+        load._exchange(traffic.Client(load, 0, 0))
