@@ -4,8 +4,13 @@
 
 **How it showed.** A load failed on one rank, and the program got its error while a command that needed it was still queued. A later sum on another stream was refused. 0.7.0 ran it.
 
-**Cause.** `Splits.note_seen` clears only the failures that it knows, and a stream that is ordered after another now counts that one's.
+**Cause.** Getting an error clears the commands issued until then that need its result. Their own stream knows them by its order. Other streams were told only of those that the controller had already heard fail.
 
-**Open, and not tried.** It was found too late. It is a refusal, and undoing its cause would bring back a wrong answer.
+**Fix.** The controller numbers each time that the program gets an error, and every stream hears the number. A failure carries the latest that came before it. So any stream, and the controller, can tell whether it was issued before its input's error was got.
+That replaces three tables of known failures. A dependent that is issued afterwards still counts, also on a stream that opens later.
 
-**Test.** `test_an_error_that_was_got_clears_a_queued_dependent_for_other_streams`, an expected failure.
+**Rejected.** Clearing by the root alone would clear such a later one, which may be half a swap. Counting on each stream fails since a stream hears only once of an error that is got twice in a row.
+
+**Tests.** `test_an_error_that_was_got_clears_a_queued_dependent_for_other_streams`, and the one after it, which guards the fix.
+
+**Cost.** Two messages about failures have more fields. A new stream is told of up to 2,000 errors.

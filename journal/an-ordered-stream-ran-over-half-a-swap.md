@@ -14,9 +14,9 @@ Getting it now clears those entries too. `test_an_error_that_was_got_while_other
 
 That check found a second: each wait walked all of a worker's failures, so a backlog of 8,000 requests, a quarter of them bad, took over 70 s. Each is now looked at once (`test_a_backlog_of_results_that_cross_streams_has_each_failure_looked_at_once`).
 
-**What stays open.** It also found that an order through a third stream does not count. Following whatever that stream has followed should mend it, but there was no time to try.
-`test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_nothing` is an expected failure.
-A command with no such order can still run over the mixture. If it was issued while the swap ran, it could mix versions even if the swap succeeded.
+It also found that an order through a third stream did not count. A stream now follows whatever the awaited command had followed, and nothing later (`test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_nothing`).
+
+**What stays open.** A command with no such order can still run over the mixture. If it was issued while the swap ran, it could mix versions even if the swap succeeded.
 If it was issued earlier, it makes the same calls as a long job beside a request that failed and was handled, and no word that the error was got could reach it. So refusing it would fail that job for every such request.
 A wait of only some workers orders nothing here either: the others would lack the entry, and an error on all would look like half a swap.
 

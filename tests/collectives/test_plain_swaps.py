@@ -325,27 +325,58 @@ def test_a_backlog_of_results_that_cross_streams_has_each_failure_looked_at_once
         assert stream.call(len, looks).gather() == [50, 50]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the result's own stream is followed")
-def test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_nothing(gate):
+@pytest.mark.parametrize("serve", [total, pass_value])
+@pytest.mark.parametrize("others", [2, 3])
+def test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_nothing(gate, others, serve):
     with quiet(2) as session:
-        model, middle, last = session.put({"weight": 1}), session.stream(), session.stream()
+        *middle, last = (session.stream() for _ in range(others))
         session.send(gate.wait)
-        session.send(swap, model, 100, [1])
-        last.send(id, middle.call(id, session.call(int)))
-        summed = last.call(weights, model).fetch()
+        session.send(fail_on, [0, 1])
+        before, swapped, after = session.call(int), session.call(fail_on, [1]), session.call(int)
+        for stream in middle:
+            before, after = stream.call(id, before), stream.call(id, after)
+        early, late = (last.call(lambda _: serve(), each) for each in (before, after))
+        early = early.fetch(1)
         gate.open()
-        got = summed.exception(60) or summed.result()
-    assert got != 101
+        assert f"command {swapped.command} of the session failed on rank 1" in refused(late)
+        assert early.result() > 0
+        see(swapped)
+        assert InSteps(last).call(serve).get(1) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="only known failures are cleared")
-def test_an_error_that_was_got_clears_a_queued_dependent_for_other_streams(gate):
-    with oarlock.Session(2, on_error=id) as session:
-        stream, loaded = session.stream(), session.call(lambda: 1 / (oarlock.rank() - 1))
+@pytest.mark.parametrize("serve", [total, pass_value])
+@pytest.mark.parametrize("order", ["ordered first", "ordered later", "opened later", "judged"])
+@pytest.mark.parametrize("has_later_dependent", [False, True])
+def test_an_error_that_was_got_clears_a_queued_dependent_for_other_streams(
+    gate, has_later_dependent, order, serve
+):
+    with quiet(2) as session:
+        stream, loaded = session.stream(), session.call(fail_on, [1])
         fetch = loaded.fetch(1)
         session.send(gate.wait)
         session.send(id, loaded)
+        if order == "ordered first":
+            follow(session, stream, "a result")
         assert fetch.exception()
-        answer = stream.call(lambda _: oarlock.allreduce(1).item(), session.call(int))
+        if has_later_dependent:
+            later = session.call(id, loaded)
+        stream = session.stream() if order == "opened later" else stream
+        if order == "judged":
+            gate.open()
+            session.call(int).gather()
+        elif has_later_dependent or order != "ordered first":
+            follow(session, stream, "a result")
+        answer = stream.call(serve)
         gate.open()
-        assert answer.get() == 2
+        if has_later_dependent:
+            assert f"command {later.command} of the session failed" in refused(answer)
+        else:
+            assert answer.get(1) > 0
+
+
+def test_an_error_that_was_got_before_a_stream_opened_clears_no_swap_of_that_stream():
+    with quiet(2) as session:
+        see(loaded := session.call(fail_on, [1]))
+        _unread = (stream := session.stream()).call(id, loaded)
+        stream.call(int).gather()
+        refused(session.call(total))

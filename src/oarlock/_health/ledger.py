@@ -54,10 +54,17 @@ class Entry(NamedTuple):
     """Whether it, or the command whose result it needed, sent or received here."""
     is_unjudged: bool = False
     """Whether its origin may yet turn out to have failed on all. Several such can have one key."""
+    sightings: int = 0
+    """If so, how many errors the program had had when it issued the origin."""
 
     @property
     def name(self) -> int:
         return -self.origin if self.is_unjudged else self.key
+
+    @property
+    def goes_with_root(self) -> bool:
+        """Whether getting the error of another command, its root, can clear it."""
+        return self.is_unjudged or (self.root != self.key and not self.origin)
 
     @property
     def scope(self) -> Scope:
@@ -79,10 +86,12 @@ class Ledger:
     def __init__(self, size: int, sibling: Ledger | None = None) -> None:
         self.never_left_out: set[int] = sibling.never_left_out if sibling else set(range(size))
         """The ranks that got every call, on all of this worker's streams, which share it."""
-        self.plain_failures: list[list[tuple[int, int, int]]] = (
+        self.plain_failures: list[list[tuple[int, int, int, int]]] = (
             sibling.plain_failures if sibling else [[] for _ in range(MAX_STREAMS)]
         )
-        """Likewise shared: by stream, the keys, roots and targets of the latest, whether seen or not."""
+        """Likewise shared: by stream, the keys, roots, targets and `sightings` of the latest, seen or not."""
+        self.sightings = 0
+        """How many errors the program had had when it issued the current command."""
         self.company = frozenset(range(size))
         """The ranks that got every call that has succeeded here."""
         self.version = memoryview(bytearray(8)).cast("q")
@@ -96,6 +105,8 @@ class Ledger:
         """By a failed command's key, those that failed for want of its result."""
         self._seen: dict[int, int] = {}
         """The latest errors that the program has had, of any rank, and the command that said so."""
+        self._sighted: dict[int, int] = {}
+        """For those, `sightings` once it had had them. Unlike commands, these compare across streams."""
         self.before_forgetting: Callable[[], object] = bool
         """Called while `is_cleared` still knows of the oldest of those."""
         self.step = 0
@@ -119,17 +130,17 @@ class Ledger:
         if key in self._failures:
             return
         is_step = key == self.step or (root in self._failures and self._failures[root].is_step)
-        if root != key and not origin:
-            self._skipped.setdefault(root, set()).add(key)
         self._enter(Entry(key, root, targets, is_plain, origin, is_step))
 
-    def add_unjudged(self, key: int, root: int, targets: int, origin: int) -> None:
-        entry = Entry(key, root, targets, origin=origin, is_unjudged=True)
-        if entry.name not in self._seen and self.foreign.setdefault(entry.name, key) == key:
+    def add_unjudged(self, key: int, root: int, targets: int, origin: int, sightings: int) -> None:
+        entry = Entry(key, root, targets, origin=origin, is_unjudged=True, sightings=sightings)
+        if not self._is_seen(entry) and self.foreign.setdefault(entry.name, key) == key:
             self._enter(entry)
 
     def _enter(self, entry: Entry) -> None:
         self._failures[entry.name], self.latest = entry, entry.key
+        if entry.goes_with_root:
+            self._skipped.setdefault(entry.root, set()).add(entry.name)
         self._toggle(entry)
         self.touch()
         if len(self._failures) > KEPT_FAILURES + len(self.foreign):
@@ -141,14 +152,20 @@ class Ledger:
         if key := self.foreign.pop(origin, 0):
             self.clear(key, told_in)
 
-    def clear(self, seen: int, told_in: int) -> None:
+    def clear(self, seen: int, told_in: int, sighting: int = 0) -> None:
         """The program has had a command's error, and so that of the commands that needed its result."""
-        self._seen[seen] = told_in
+        self._seen[seen], names = told_in, {seen, *self._skipped.get(seen, ())}
+        if sighting:
+            self.sightings = max(self.sightings, sighting)
+            self._sighted[seen] = max(self._sighted.get(seen, 0), sighting)
+            names.add(-seen)
+        for name in names & self._failures.keys():
+            if self._is_seen(self._failures[name]):
+                self._toggle(self._forget(name))
         if len(self._seen) > 2 * KEPT_FAILURES:
             self.before_forgetting()
             self._seen = dict(list(self._seen.items())[KEPT_FAILURES:])
-        for key in {seen, *self._skipped.get(seen, ())} & self._failures.keys():
-            self._toggle(self._forget(key))
+            self._sighted = {key: each for key, each in self._sighted.items() if key in self._seen}
 
     def clear_up_to(self, seen: int) -> None:
         """The program has had every error of this stream up to that command."""
@@ -183,8 +200,14 @@ class Ledger:
         key, root, targets = entry[:3]
         if (is_covered := _is_covered(entry, self._all_seen_to)) or not root:
             return is_covered
-        is_common = targets == EVERYONE and key <= self._common_to
-        return is_common or entry.name in self._seen or (not entry.origin and key <= self._seen.get(root, 0))
+        return (targets == EVERYONE and key <= self._common_to) or self._is_seen(entry)
+
+    def _is_seen(self, entry: Entry) -> bool:
+        if entry.name in self._seen:
+            return True
+        if entry.is_unjudged:
+            return entry.origin in self._sighted or entry.sightings < self._sighted.get(entry.root, 0)
+        return not entry.origin and entry.key <= self._seen.get(entry.root, 0)
 
     def _toggle(self, entry: Entry) -> None:
         if digest := self.digests.pop(entry.scope, 0) ^ _digest(entry.name):
@@ -192,7 +215,7 @@ class Ledger:
 
     def _forget(self, key: int) -> Entry:
         root = (entry := self._failures.pop(key)).root
-        if root != key and not entry.origin:
+        if entry.goes_with_root:
             self._skipped[root].remove(key)
             if not self._skipped[root]:
                 del self._skipped[root]

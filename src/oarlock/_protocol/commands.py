@@ -41,7 +41,8 @@ FLAT_VALUE, VALUE_SIZE, VALUE_CHUNK, NO_VALUE, FAILURE, RELEASED, PREFETCHED = r
 MISSED, BLAMED = 23, 24
 """With a key too: a `Miss` and its traceback, and the root of a failure that has had a collective refused."""
 PLAIN_FAILURE = 25
-"""Follows the FAILURE of a call that was in no step, with its key. It carries the call's targets."""
+"""Follows the FAILURE of a call that was in no step, with its key. It carries the error's root, the call's
+targets, and the latest sighting that came before it (`told_key`)."""
 HAS_MESSAGES = 27
 """This worker has begun its first `send` or `recv` on the stream whose number this has."""
 
@@ -109,13 +110,14 @@ class Told(enum.IntEnum):
     """A failure that was UNJUDGED counts no more, unless a SPLIT has come for it."""
 
 
-def told_key(key: int, what: Told) -> int:
-    """It goes among a FREE's keys."""
-    return ~(key << 3 | what)
+def told_key(key: int, what: Told, sighting: int = 0) -> int:
+    """It goes among a FREE's keys. With SEEN, `sighting` counts the errors that the program has had."""
+    return ~((sighting << 64 | key) << 3 | what)
 
 
-def split_told_key(told: int) -> tuple[int, int]:
-    return divmod(~told, 8)
+def split_told_key(told: int) -> tuple[int, int, int]:
+    sighting, key = divmod(~told >> 3, 1 << 64)
+    return key, ~told & 7, sighting
 
 
 def split_key(key: int) -> tuple[int, int]:

@@ -38,10 +38,11 @@ class Outcomes:
         key, targets = key_of(health.stream, health.command), mask_of(health.targets)
         health.ledger.add(key, raised.root, targets, is_plain=not health.step)
         if not health.step:
-            (failures := health.ledger.plain_failures[health.stream]).append((key, raised.root, targets))
+            failure = raised.root, targets, health.ledger.sightings
+            (failures := health.ledger.plain_failures[health.stream]).append((key, *failure))
             if len(failures) > 2 * KEPT_FAILURES:  # Replaced, since other streams may be reading it.
                 health.ledger.plain_failures[health.stream] = failures[KEPT_FAILURES:]
-            self._replier.tell(commands.PLAIN_FAILURE, key, marshal.dumps(targets))
+            self._replier.tell(commands.PLAIN_FAILURE, key, marshal.dumps(failure))
         if is_load or health.block:
             miss = self._miss(
                 health.targets or self._everyone, commands.NOT_LOADED if is_load else raised.type_name, raised
@@ -50,11 +51,11 @@ class Outcomes:
                 health.misses.in_block = health.block, miss, raised.traceback
                 self._end_if_block_is_partial()
 
-    def hear(self, key: int, what: int) -> None:
-        """Takes the two parts of a `told_key`."""
+    def hear(self, key: int, what: int, sighting: int) -> None:
+        """Takes the parts of a `told_key`."""
         health = self._health
         if what == commands.Told.SEEN:
-            health.ledger.clear(key, key_of(health.stream, health.command))
+            health.ledger.clear(key, key_of(health.stream, health.command), sighting)
         elif what == commands.Told.SPLIT_SEEN:
             health.ledger.clear_foreign(key, key_of(health.stream, health.command))
         elif what == commands.Told.JUDGED:
@@ -79,9 +80,9 @@ class Outcomes:
         start, stop = (
             bisect_right(failures, key_of(stream, each), key=itemgetter(0)) for each in (after, last)
         )
-        for origin, root, targets in failures[start:stop]:
+        for origin, root, targets, sightings in failures[start:stop]:
             if origin > key_of(stream, reached(done, targets)):
-                ledger.add_unjudged(key, root, targets, origin)
+                ledger.add_unjudged(key, root, targets, origin, sightings)
 
     def note_targets(self, targets: frozenset[int]) -> None:
         """Of a call for only some ranks."""

@@ -404,9 +404,13 @@ class Fetches:
 
     def _tell_seen(self, failure: Failure) -> None:
         if failure.streams:  # A fold has none. Only some workers might still know the key that it shows.
-            self._tell_workers([failure.raised.root, *failure.shared], Told.SEEN)
+            with self._results.lock:
+                sighting = self._results.splits.number_sighting(
+                    keys := [failure.raised.root, *failure.shared]
+                )
+            self._tell_workers(keys, Told.SEEN, sighting)
         with self._results.lock:
-            self._results.splits.note_seen(failure)
+            self._results.splits.review_seen(failure.shared)
         self._tell_of_ended_splits()
 
     def _tell_of_ended_splits(self) -> None:
@@ -415,14 +419,14 @@ class Fetches:
             self._tell_workers([key for key, its in ended if its == what], what)
         self._results.splits.ended.difference_update(ended)
 
-    def _tell_workers(self, keys: list[int], what: Told) -> None:
+    def _tell_workers(self, keys: list[int], what: Told, sighting: int = 0) -> None:
         """Ahead of every stream's next command, since any may have needed a failed command's result."""
         for sequencer in self._sequencers():
-            self._tell(sequencer, keys, what)
+            self._tell(sequencer, keys, what, sighting)
 
-    def _tell(self, sequencer: Sequencer, keys: list[int], what: Told) -> None:
+    def _tell(self, sequencer: Sequencer, keys: list[int], what: Told, sighting: int = 0) -> None:
         """Calls that wait in the controller began before the program saw the error."""
-        tell = partial(sequencer.told.update, [told_key(key, what) for key in keys])
+        tell = partial(sequencer.told.update, [told_key(key, what, sighting) for key in keys])
         if what == Told.SETTLED:
             tell()
         else:

@@ -303,7 +303,7 @@ class Results:
             self.is_wary, (miss, traceback) = True, marshal.loads(payload)
             return self.changes.hear(Miss(*miss), traceback)
         if kind == commands.PLAIN_FAILURE:
-            return self.splits.hear(number, marshal.loads(payload))
+            return self.splits.hear(number, *marshal.loads(payload))
         if kind == commands.HAS_MESSAGES:
             return self.failures.refusals.with_messages.add(number)
         if kind == commands.BLAMED:

@@ -36,15 +36,7 @@ from oarlock._controller.generation import Generation
 from oarlock._native import Numbering, issue_call
 from oarlock._os.locks import interruptible
 from oarlock._protocol import commands
-from oarlock._protocol.commands import (
-    CALL,
-    CONFIGURE,
-    FETCH,
-    FREE,
-    MIN_COST_BYTES,
-    SCATTER,
-    SEND,
-)
+from oarlock._protocol.commands import CALL, CONFIGURE, FETCH, FREE, MIN_COST_BYTES, SCATTER, SEND, key_of
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import SessionEnded
 
@@ -424,7 +416,7 @@ class Sequencer:
     def follow(self, stream: int, number: int) -> None:
         """All the workers now wait for that stream's command, so its failures up to there count on this."""
         with (results := self._generation.results).lock:
-            results.splits.follow(stream, number, results.done[stream], self.splits)
+            results.splits.follow(key_of(self._stream, self.number), key_of(stream, number), results.done)
 
     def _pass_barrier(self) -> None:
         if (barrier := self._exclusive.barrier) is not self._barrier:

@@ -8,7 +8,11 @@ Failures with the same stream, targets and failed ranks refuse the same calls. S
 oldest such one that is unseen.
 
 A stream whose workers all wait for another's command has one place for the failures up to there. So each
-worker enters its own there, until they have been judged here.
+worker enters its own there, until they have been judged here. So it does for what that command waited for.
+
+Each time that the program gets an error is a *sighting*, and has a number. It clears the commands issued
+until then that needed the failed result, even those that fail later. Workers know them by the latest sighting
+that their stream had heard of.
 
 No I/O. Hold the results' lock.
 """
@@ -17,7 +21,8 @@ from __future__ import annotations
 
 import heapq
 import marshal
-from collections import deque
+from bisect import bisect_left
+from collections import defaultdict, deque
 from collections.abc import Container
 from typing import NamedTuple
 
@@ -49,64 +54,72 @@ class Splits:
         """By stream, the details and payloads of the commands that will tell it."""
         self.ended: set[tuple[int, Told]] = set()
         """The failures that streams must now be told to clear."""
-        self._doubted: dict[int, set[int]] = {}
-        """By root, the keys of those in doubt whose errors are unseen."""
-        self._roots: dict[int, int] = {}
-        self._seen_in_doubt: set[int] = set()
+        self._to_judge: set[int] = set()
+        """The keys of those in doubt that no sighting had cleared."""
+        self._sightings = 0
+        self._sighted: dict[int, int] = {}
+        """The latest sightings, by the key of the failed command."""
+        self._waits = [defaultdict[int, deque[tuple[int, int]]](deque) for _ in range(MAX_STREAMS)]
+        """By stream and then by another: after which of its commands it waits for which unfinished one."""
         self._followed = [0] * MAX_STREAMS
         """By stream, the latest command that another has waited for."""
         self._until_sweep = KEPT_ERRORS
 
     def add_stream(self, stream: int, untold: dict[int, tuple[int, bytes]], told: set[int]) -> None:
         """Once that stream hears of every error that the program sees."""
-        self._review_seen()
+        self.review_seen()
         self._untold[stream] = untold
-        told.update([told_key(key, Told.JUDGED) for key in self._seen_in_doubt])
+        told.update([told_key(key, Told.SEEN, sighting) for key, sighting in self._sighted.items()])
         for kind, splits in self._unseen.items():
             self._tell([stream], kind, splits[0])
 
-    def hear(self, key: int, targets: int) -> None:
+    def hear(self, key: int, root: int, targets: int, sightings: int) -> None:
         """Hearing the same twice is harmless."""
         stream, command = split_key(key)
-        if failure := self._failures.by_key.get(key):
-            self._roots[key] = root = failure.raised.root
-            self._doubted.setdefault(root, set()).add(key)
+        if self._sighted.get(root, 0) <= sightings:
+            self._to_judge.add(key)
         heapq.heappush(self.in_doubt.setdefault((stream, targets), []), command)
 
-    def follow(
-        self, stream: int, command: int, done: list[int], untold: dict[int, tuple[int, bytes]]
-    ) -> None:
-        """Another stream, whose news is `untold`, has just had all its workers wait for that command."""
-        if min(done) < command:
-            self._followed[stream] = max(self._followed[stream], command)
-            untold[-key_of(stream, command)] = UNJUDGED, marshal.dumps((stream, command, done))
+    def follow(self, follower: int, awaited: int, done: list[list[int]]) -> None:
+        """All a stream's workers now wait for another's command. Takes the keys of its last, and that."""
+        (stream, last), (other, command) = split_key(follower), split_key(awaited)
+        earlier = {other: command}
+        for third, waits in self._waits[other].items():
+            if third != stream and (count := bisect_left(waits, (command, 0))):
+                earlier[third] = waits[count - 1][1]
+        for each, up_to in earlier.items():
+            waits, finished = self._waits[stream][each], min(done[each])
+            while waits and waits[0][1] <= finished:
+                waits.popleft()
+            if up_to > (waits[-1][1] if waits else finished):
+                self._followed[each] = max(self._followed[each], up_to)
+                news = UNJUDGED, marshal.dumps((each, up_to, done[each]))
+                self._untold[stream][-key_of(each, up_to)] = news
+                waits.append((last, up_to))
 
     def review(self, stream: int, done: list[int]) -> None:
         for (its_stream, targets), heap in list(self.in_doubt.items()):
             if its_stream == stream:
                 last = reached(done, targets)
                 while heap and heap[0] <= last:
-                    self._judge(key := key_of(stream, heap[0]), targets)
-                    self._end_doubt(key)
+                    if (key := key_of(stream, heap[0])) in self._to_judge:
+                        self._judge(key, targets)
+                        self._to_judge.remove(key)
                     if heap[0] <= self._followed[stream]:
                         self.ended.add((key, Told.JUDGED))
                     heapq.heappop(heap)
                 if not heap:
                     del self.in_doubt[stream, targets]
 
-    def _end_doubt(self, key: int) -> None:
-        self._seen_in_doubt.discard(key)
-        (keys := self._doubted.get(root := self._roots.pop(key, 0), set())).discard(key)
-        if not keys:
-            self._doubted.pop(root, None)
-
-    def note_seen(self, failure: Failure) -> None:
-        """The commands that it has failed need no judging, though other ranks may still be in them."""
-        keys = self._doubted.get(root := failure.raised.root, set()) | (self._roots.keys() & failure.shared)
-        self._seen_in_doubt |= keys
-        self.ended.update([(key, Told.JUDGED) for key in keys])
-        self._doubted.pop(root, None)
-        self._review_seen(failure.shared)
+    def number_sighting(self, keys: list[int]) -> int:
+        """The program has got the error of those commands."""
+        self._sightings += 1
+        for key in keys:
+            self._sighted.pop(key, None)
+            self._sighted[key] = self._sightings
+        if len(self._sighted) > 2 * KEPT_ERRORS:
+            self._sighted = dict(list(self._sighted.items())[-KEPT_ERRORS:])
+        return self._sightings
 
     def _judge(self, key: int, targets: int) -> None:
         failure, ranks = self._failures.by_key.get(key), self._failures.ranks.get(key, 0)
@@ -122,7 +135,7 @@ class Splits:
             if self._until_sweep <= 0:
                 self._sweep()
 
-    def _review_seen(self, shared: Container[int] = ()) -> None:
+    def review_seen(self, shared: Container[int] = ()) -> None:
         """After the program has got an error, which also clears the commands that it `shared` with another.
 
         The next of a kind is told first, so there is no gap.
