@@ -19,6 +19,8 @@ With holds of 1 s and a dropped store request, the caller had its error after 15
 | Keep the GIL across reads and writes, which never block | 12 and 14 s. Not kept: it still misses the 10 s, and changes every link's fast path. |
 | Let the heartbeat's native thread poll the link | Not built. Workers would hear in time, but the caller needs the GIL to send, to read the verdict and to raise, so longer holds would break the bound again. |
 
+So `test_repeated_holds_of_the_gil_do_not_delay_a_silent_links_error` is an expected failure.
+
 The same cost explains why two tests in tests/health/test_busy_gil.py could overrun when short sleeps were injected at random lines: each sleep gives the GIL up too. Their scenario took
 15 to 20 s as it is, 44 to 90 s with 90 to 188 such sleeps, and 20 to 25 s when the sleeps kept the GIL, in three runs each.
 

@@ -9,4 +9,4 @@
   lost output, since the spool was already full. It also only put the error off until 1 GiB.
 - **A slip in the second.** Those reads could empty the backlog while the relay stayed paused, and it then ignored the controller's signs of life, took it for stalled, and spooled.
 - **Left.** A command that prints more than the reader, or the link, takes within the stall limit is still called stuck. Excusing that wait would also excuse a worker that loops for ever around a `print`.
-- **Tests.** `test_a_slow_reader_gets_no_worker_called_stuck` and the two after it, in tests/host/test_output.py.
+- **Tests.** `test_a_slow_reader_gets_no_worker_called_stuck` and the two after it, in tests/host/test_output.py. The expected failure is `test_a_command_may_print_more_than_a_slow_reader_takes_within_the_stall_limit`.

@@ -29,3 +29,4 @@ So it is with a file that is saved in the clock tick of its download: its date p
 a row, or at a multiple of 4 KiB. Any bytes are valid weights. So for each damaged file there is a good model with zeros in that place, whose file has the same bytes and, after `cp --sparse=always`, the same holes. No rule can load one and refuse the other.
 
 **Tests.** `test_a_download_with_a_part_missing_is_refused`, `test_a_good_sparse_copy_loads` and the three that follow them, in tests/transfer/test_right_weights.py, and tests/transfer/test_download_records.py.
+The good files that are refused have the expected failures `test_a_sparse_copy_of_a_vector_with_a_long_run_of_zeros_loads` and `test_a_model_that_was_saved_in_the_clock_tick_of_its_download_loads`.

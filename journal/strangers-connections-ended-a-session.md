@@ -17,6 +17,6 @@
 
 **What remains.** Strangers at one of the fleet's own addresses look like the session until the proof. A flood from hundreds of addresses shuts out a host that has never dialled this listener. The filter is for IPv4, so IPv6 gets only the hangups.
 
-**Tests.** tests/io/test_strangers.py, with an expected failure for the first of those.
+**Tests.** tests/io/test_strangers.py, with an expected failure for the first of those: `test_strangers_at_a_sessions_own_address_push_out_none_of_its_handshakes`.
 
 **Cost.** One more system call for each accepted connection.

@@ -12,4 +12,4 @@ agent does so before it kills the relay.
 **Test.** `tests/host/test_leftovers.py`: `test_a_child_that_has_left_its_group_and_lost_its_mark_is_killed`.
 
 **Other attempts and costs.** One still escapes if something else kills the relay. The agent then adopts it, but cannot tell it
-from a preload's daemon.
+from a preload's daemon. The expected failure is `test_a_child_that_leaves_its_group_and_changes_its_limit_is_killed_after_its_relay`.
