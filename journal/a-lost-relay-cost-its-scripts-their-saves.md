@@ -15,3 +15,10 @@ The command asks the agent of each host that it has not heard from, and restarts
 **Test.** `test_scripts_have_time_to_save_after_the_loss_of_their_relay`.
 
 **A dead agent.** An independent check of this fix, run by a model, found that the template still killed scripts 10 s after their agent's death. It now waits for them there too: `test_scripts_have_over_ten_seconds_after_their_agents_death`.
+
+**A frozen relay and a long save.** An independent check, run by a model, once lost a save of 27 s, and it repeated with a script that first prints 200 kB. The script had its SIGTERM at 6 s, and its `print` waited until the agent killed the relay, at 10 s.
+But the worker's own limit ran from the verdict, at 5 s. It now begins anew at the relay's death, as the agent's and the template's do. Reading the pipe earlier would discard output that a relay which resumes could still send.
+A script that never exits is killed 5 s later there. The test is `test_a_frozen_relay_takes_none_of_a_scripts_time_to_save`.
+
+**Open.** If the command itself is signalled while a relay is frozen, that host's scripts hear of it 6 s late, and are killed 30 s after the command's signal. That is the same test's expected failure.
+It was left because it takes two faults at once, and a scheduler that sent the signal would by default kill the job at that time too.

@@ -73,6 +73,27 @@ def test_scripts_have_time_to_save_after_the_loss_of_their_relay(tmp_path, fault
     assert saves(tmp_path, source, strike_relay) == ["saved0", "saved1"]
 
 
+SIGNALLED_LATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the relay passes the signal on"
+)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("is_stopped", [False, pytest.param(True, marks=SIGNALLED_LATE)])
+def test_a_frozen_relay_takes_none_of_a_scripts_time_to_save(tmp_path, is_stopped):
+    def freeze_relay(command):
+        os.kill(named(command.pid, "oarlock-relay"), signal.SIGSTOP)
+        if is_stopped:
+            command.terminate()
+
+    source = f"""{AWAIT_STOP}
+        print("more than a pipe holds" * 100_000)
+        time.sleep(26.5)
+        note("saved")
+    """
+    assert saves(tmp_path, source, freeze_relay) == ["saved0", "saved1"]
+
+
 def test_a_script_that_dies_of_the_ending_runs_its_handler_first(tmp_path):
     """The frozen relay stands for one that is slower to send the signal than the script is to fail."""
     source = """

@@ -40,6 +40,8 @@ class RelayStandIn:
     def look(self) -> None:
         """Due every `PING_S`."""
         health, now, is_orphan = self._health, now_s(), os.getppid() != self._relay
+        if is_orphan and self._pipes and health.cause:
+            health.table.revoke(health.cause)  # Its time to exit begins anew: a `print` may have been stuck.
         while is_orphan and self._pipes:
             start_thread("oarlock-discard", _discard, self._pipes.pop())
         if not (health.cause or health.table.head[STOP_REQUESTED] == signal.SIGTERM):
