@@ -581,6 +581,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 |---|---|
 | [Checking the fixes of 0.8.0](checking-the-fixes-of-0.8.md) | Over half of what the checks of the fixes found were regressions. |
 | [Checking the later fixes of 0.8.0](checking-the-later-fixes-of-0.8.md) | Most finds were where two features meet, and fixes again caused half. |
+| [Older scripts and the sanitizer, on 0.8.0](older-scripts-and-the-sanitizer-on-0.8.md) | Neither found a new bug. |
 | [A swap inside `exclusive` could be served half done](a-change-is-all-or-nothing.md) | Any error in a begun block now ends the generation. |
 | [A request got another's value](a-value-keeps-to-its-step.md) | Values carry their step's number, and no gentler rule was sound. |
 | [A cancelled request's thread shifted every later answer](a-thread-outlived-its-step.md) | A caller that has outlived its block is refused. |
@@ -673,6 +674,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A script's child was killed without a signal](a-scripts-child-was-killed-unwarned.md) | It gets one, and 30 s, where it would have been killed. Partly open. |
 | [A lost relay cost its scripts their saves](a-lost-relay-cost-its-scripts-their-saves.md) | A script signals itself, and the agent, the template and the command wait. |
 | [Healthy work that still ends](endings-that-were-left.md) | Open: a thread that outlives its command, and a lack of memory on Kubernetes. |
+| [An agent that is PID 1 drops an early SIGTERM](pid-1-drops-an-early-sigterm.md) | Open: the kernel drops it before any of our code runs. |
 | [A script failed before its SIGTERM came](a-script-failed-before-its-sigterm.md) | It waits for the signal, or sends its own. |
 | [Handlers that can still lose a save](handlers-that-can-still-lose-a-save.md) | Open: a handler beside another stream's sum, and one that calls a helper behind a native call. |
 | [Text in bfloat16 after a fault](bfloat16-text-after-a-fault.md) | A fault changes it just as vLLM's own preemption or batching does. |
@@ -704,6 +706,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A cancelled update killed a request's command](a-cancelled-update-killed-a-command.md) | An update that has not begun on a session leaves it alone, and does not begin on a silent one. |
 | [An update succeeded although its command had failed](an-update-succeeded-though-its-command-failed.md) | An update fails with any command whose error `fn` did not catch. |
 | [A connection emptied a shared DNS answer](a-connection-emptied-a-dns-answer.md) | `connect` popped addresses from the list that `resolve` keeps and shares among callers. |
+| [A nameserver that was down stopped all recovery](a-dead-nameserver-stopped-recovery.md) | A name's last answer stood in only for a slow lookup. |
 | [An interrupted `get` said that a key was missing](an-interrupted-get-raised-key-error.md) | Python's `Thread.start` takes any `Exception` for a failed start, and deletes an entry that the new thread may have deleted already. |
 | [`status` blamed the controller for a cut host](status-blamed-the-controller.md) | `status` took the earliest ending by each host's own clock. |
 | [`status` showed another session](status-showed-another-session.md) | A name that no host knew was tried as part of an id, even while hosts were unreachable. |

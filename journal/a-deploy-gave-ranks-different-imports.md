@@ -18,7 +18,7 @@ An independent check of this fix, run by a model, found that a package could be 
 It also imported a package while pip was still unpacking it, and had written no record. While a record is missing, new files that no record lists are now refused. A first try passed its test, and failed with real pip, which only renames the old record.
 The next compared a file's time of change with the records' of modification, and so refused untouched files from an archive. And 3 of 13 repeats of a test showed that a worker could note the records after `Session()` had returned.
 
-**Four gaps that were closed later,** all found by reading:
+**Four gaps were closed later.** All were found by reading. An independent check of the clients, run by a model, also showed the `ImportError`, and the last one after a deploy just before the start.
 
 - A rank took its fallback for a package that pip had just removed. It also did so for a changed file, since that refusal was an `ImportError`. A failed search is now refused if its place held a package at the start, or if the store shows that a rank has imported it.
   With real pip, a rank's search found nothing 295 to 849 times in each of three upgrades, and with the fix never.

@@ -114,7 +114,7 @@ def _is_numeric(host: str) -> bool:
 def resolve(host: str, port: int, watch: Callable[[], None]) -> Targets:
     """The C library may take any time over a name and cannot be stopped, so a thread waits for it.
 
-    If that is slow, the name's last answer stands in. The handshake still checks who is there.
+    If that is slow, or no nameserver answers, the last answer stands in. The handshake checks who is there.
     """
     if _is_numeric(host):
         return _resolve(host, port)
@@ -125,9 +125,11 @@ def resolve(host: str, port: int, watch: Callable[[], None]) -> Targets:
         try:
             _last_answers[key] = targets = _resolve(host, port)
             outcome.append(targets)
-        except BaseException as error:
-            if isinstance(error, socket.gaierror) and error.errno != socket.EAI_AGAIN:
+        except socket.gaierror as error:
+            if error.errno != socket.EAI_AGAIN:
                 _last_answers.pop(key, None)
+            outcome.append(_last_answers.get(key) or error)
+        except BaseException as error:
             outcome.append(error)
 
     if outcome or not (thread and thread.is_alive()):
