@@ -684,6 +684,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A logits processor forgot what it had learned from real logits](a-processor-forgot-the-real-logits.md) | The request begins again, and is made to choose the same tokens. |
 | [Views of a quantized tensor arrived apart](quantized-views-arrived-apart.md) | Its storage travels as a plain tensor. |
 | [A SIGTERM came twice to a script in a native call](a-sigterm-came-twice-in-a-native-call.md) | A native handler notes the first. |
+| [A successful job killed the compressor that had its results](a-successful-job-killed-its-compressor.md) | It waits 30 s, and names what it kills. |
+| [A script waited for the runtime's threads](a-script-waited-for-the-runtimes-threads.md) | `threading` no longer lists them to it. |
 | [Where scripts still differ from torchrun](where-scripts-still-differ-from-torchrun.md) | Open, with the reason for each. |
 | [One vLLM request failed its neighbours](one-vllm-request-failed-its-neighbours.md) | After two lost steps a request runs alone. |
 | [A vLLM server outlived SIGTERM](a-vllm-server-outlived-sigterm.md) | It stops while it loads, and ends its open streams. |

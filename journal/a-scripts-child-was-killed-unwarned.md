@@ -13,7 +13,7 @@ So no program gets a signal more than a second before the kill that it got befor
 **Mistakes in that fix.** An independent check of it, run by a model, found that a spawned pool's worker, which imports the script again, saved its initial state over the rank's. The children of `multiprocessing` and loky now get no signal either.
 It also found that ranks which answered a fault's SIGTERM with status 0 passed for a successful job, so their trainers got nothing. And a second Ctrl-C waited out the added 30 s.
 
-**Cost.** A stop may take 59 s. A leftover program that catches SIGTERM and goes on delays a restart by 30 s. A job that succeeds waits for nothing.
+**Cost.** A stop may take 59 s. A leftover program that catches SIGTERM and goes on delays a restart by 30 s. A job that succeeds [waits too](a-successful-job-killed-its-compressor.md).
 
 **Open.** A wrapper that outlives the signal keeps it from its trainer for 29 s, which is too late under a scheduler that allows 30. With a frozen rank on its host, or no relay, the job ends without the signal.
 

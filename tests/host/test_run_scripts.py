@@ -383,3 +383,38 @@ def test_a_spawned_child_returns_the_scripts_class_after_a_preload(tmp_path, for
     )
     with rig.Program(sys.executable, *RUN, "--preload", "multiprocessing", *form, cwd=tmp_path) as program:
         assert program.output(60) == "[rank 0] True\n"
+
+
+def test_a_script_may_wait_for_all_of_its_other_threads(tmp_path):
+    source = """
+        threading.Thread(target=lambda: (await_notes(f"counted{rank}"), note("saved"))).start()
+        counts = len(threading.enumerate()), threading.active_count()
+        note("counted")
+        assert counts == (2, 2)
+        for thread in set(threading.enumerate()) - {threading.current_thread()}:
+            thread.join()
+        assert threading.active_count() == 1 and os.path.exists(f"saved{rank}")
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0
+
+
+def test_a_successful_job_lets_a_program_finish_with_its_results(tmp_path):
+    source = """
+        import subprocess
+        late = f"while kill -0 {os.getpid()} 2> /dev/null; do sleep 0.1; done; sleep 1.5; cat > saved$RANK"
+        with subprocess.Popen(late, shell=True, stdin=subprocess.PIPE).stdin as pipe:
+            pipe.write(b"results")
+        if not os.fork():
+            await_notes(f"saved{rank}")
+            time.sleep(1)
+            pathlib.Path(f"saved by a fork of {rank}").write_text("results")
+            os._exit(0)
+    """
+    assert finish(tmp_path, source, *RUN, "-n", "2")[0] == 0
+    assert [path.read_text() for path in tmp_path.glob("saved*")] == ["results"] * 4
+
+
+@pytest.mark.long
+def test_a_successful_job_names_a_program_that_it_kills(tmp_path):
+    status, _, errors = finish(tmp_path, "import subprocess; subprocess.Popen(['sleep', '100'])", *RUN)
+    assert status == 0 and "killing what the scripts left running: sleep" in errors

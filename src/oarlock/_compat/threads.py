@@ -8,6 +8,9 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+all_threads = threading.enumerate
+"""With those that `hide_checked_threads` leaves out."""
+
 
 class _Started(threading.Event):
     """What `Thread.start` waits for. The wait also ends once the new thread has dropped its `function`."""
@@ -64,6 +67,16 @@ class CheckedThread(threading.Thread):
         if not self._started.is_set():
             threading._limbo.pop(self, None)  # type: ignore[attr-defined]
             raise MemoryError("the thread exited before it could run Python")
+
+
+def hide_checked_threads() -> None:
+    """A script may wait for every other thread that `threading` lists, and the runtime's never end."""
+
+    def listed() -> list[threading.Thread]:
+        me = threading.get_ident()
+        return [each for each in all_threads() if each.ident == me or not isinstance(each, CheckedThread)]
+
+    vars(threading).update(enumerate=listed, active_count=lambda: len(listed()))
 
 
 def is_foreign_thread() -> bool:

@@ -2,6 +2,7 @@
 
 A program that a script has started may be a trainer that needs the signal, or a compressor that a save needs.
 So it gets the signal only when it would otherwise be killed, and then has its own time to exit.
+After a successful job it gets that time with no signal, since it may still be writing the results.
 """
 
 from __future__ import annotations
@@ -36,7 +37,7 @@ class ScriptSignals:
         """A second signal could interrupt the saving that the first began."""
         self._job_stopped_s = -math.inf
         self._number: int = signal.SIGTERM
-        self._programs: list[int] = []
+        self._programs: dict[int, str] = {}
         self._on_delay = on_delay
         self.programs_due_s = -math.inf
 
@@ -67,20 +68,25 @@ class ScriptSignals:
             self._loop.after(_LAST_CALL_S, self.warn_programs)
 
     def warn_programs(self) -> None:
-        """Once the ranks have gone, or their time is up. What a successful job leaves behind gets no time."""
+        """Once the ranks have gone, or their time is up."""
         is_unfinished = any(0 < self._stage(rank) < ScriptStage.GONE for rank in self._table.node.ranks)
-        if self._programs or not (is_unfinished or self._told or self._table.head[STOP_REQUESTED]):
+        if self._programs:
             return
-        self._programs = _programs_that_catch(os.getpid(), self._number)
-        for pid in self._programs:
-            self._send(pid, self._number)
+        if is_unfinished or self._told or self._table.head[STOP_REQUESTED]:
+            self._programs = _find(lambda pid: _catches(pid, self._number) and not _is_its_parents_copy(pid))
+            for pid in self._programs:
+                self._send(pid, self._number)
+        elif not self._ranks:
+            self._programs = _find(lambda pid: _name_of(pid) != "oarlock-store")
         if self._programs:
             self.programs_due_s = now_s() + SCRIPT_EXIT_S
             self._on_delay()
 
     @property
-    def awaits_programs(self) -> bool:
-        return now_s() < self.programs_due_s and not set(self._programs).isdisjoint(descendants(os.getpid()))
+    def running_programs(self) -> str:
+        """The names of those that were given time."""
+        pids = self._programs.keys() & descendants(os.getpid()) if self._programs else ()
+        return ", ".join(sorted({self._programs[pid] for pid in pids}))
 
     def _send(self, pid: int, number: int) -> None:
         self._told.add(pid)
@@ -98,13 +104,18 @@ class ScriptSignals:
         self._job_stopped_s = now_s()
 
 
-def _programs_that_catch(ancestor: int, number: int) -> list[int]:
-    found = []
-    for pid in descendants(ancestor):
+def _find(is_wanted: Callable[[int], bool]) -> dict[int, str]:
+    """The names of such descendants, by pid."""
+    found = {}
+    for pid in descendants(os.getpid()):
         with contextlib.suppress(OSError):
-            if _catches(pid, number) and not _is_its_parents_copy(pid):
-                found.append(pid)
+            if is_wanted(pid):
+                found[pid] = _name_of(pid)
     return found
+
+
+def _name_of(pid: int) -> str:
+    return Path(f"/proc/{pid}/comm").read_text(errors="replace").strip()
 
 
 def _is_its_parents_copy(pid: int) -> bool:

@@ -37,6 +37,7 @@ from oarlock._worker.main import STACK_SIGNAL, WorkerStart, run_worker
 
 _WORKERS_A_CORE = 32
 """With more than this, waits look around less often, and workers give way to the store and the relay."""
+_QUIET_WAIT_S = 3.0
 
 
 class WorkerPool:
@@ -183,6 +184,7 @@ class WorkerPool:
             else:
                 self._last_exit = rank, code
                 self._scripts.warn_programs()
+                self._loop.after(_QUIET_WAIT_S, lambda: self._name_programs("waiting for"))
         self._finish_if_empty()
         if rows and code:
             if code > 1:
@@ -225,13 +227,19 @@ class WorkerPool:
 
     def _finish_if_empty(self) -> None:
         if self._last_exit:
-            if self._scripts.awaits_programs and now_ns() < self._latest_exit_ns:
+            has_time = now_s() < self._scripts.programs_due_s and now_ns() < self._latest_exit_ns
+            if has_time and self._scripts.running_programs:
                 return self._loop.after(PING_S, self._finish_if_empty)
+            self._name_programs("killing")
             self._output.report_exit(*self._last_exit)
             self._last_exit = None
         if (on_gone := self._on_gone) and not self._ranks and not self._helpers:
             self._on_gone = None
             self._output.finish(on_gone)
+
+    def _name_programs(self, action: str) -> None:
+        if self._last_exit and (names := self._scripts.running_programs):
+            self._output.say(self._last_exit[0], f"{action} what the scripts left running: {names}")
 
     def _kill(self, grace_s: float) -> None:
         is_close = grace_s > KILL_AFTER_S and not self._scripts.are_in_use

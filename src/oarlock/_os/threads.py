@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from oarlock._compat.threads import CheckedThread
+from oarlock._compat.threads import CheckedThread, all_threads
 from oarlock._os.limits import tasks
 from oarlock.errors import OarlockError, ResourceExhausted
 
@@ -49,6 +49,6 @@ def stop_threads_if_interrupted(action: Callable[[], object]) -> None:
         for stop in stops.values():
             stop()
         overdue = time.monotonic() + _STOP_S
-        while not stops.keys().isdisjoint(threading.enumerate()) and time.monotonic() < overdue:
+        while not stops.keys().isdisjoint(all_threads()) and time.monotonic() < overdue:
             time.sleep(_LOOK_S)
         raise

@@ -13,6 +13,7 @@ import threading
 import weakref
 from typing import Any
 
+from oarlock._compat.threads import all_threads
 from oarlock._compat.torch_distributed import WorkRegistry
 
 _registry = WorkRegistry()
@@ -50,7 +51,7 @@ def release_unused() -> None:
 
 
 def _is_another_live_thread(ident: int) -> bool:
-    return ident != threading.get_ident() and any(each.ident == ident for each in threading.enumerate())
+    return ident != threading.get_ident() and any(each.ident == ident for each in all_threads())
 
 
 def note_started(collective: Any) -> None:

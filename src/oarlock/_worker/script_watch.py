@@ -20,7 +20,7 @@ from oarlock._collectives.context import this_worker
 from oarlock._collectives.held_signals import held_longer_than, survived
 from oarlock._collectives.nonblocking import waiting_with_timeout
 from oarlock._compat.bytecode import seems_to_call_only
-from oarlock._compat.threads import waits_for_a_thread
+from oarlock._compat.threads import all_threads, waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
@@ -64,7 +64,7 @@ class _NativeWaits:
             if f"{frame.f_globals.get('__name__')}.".startswith(("torch.", "oarlock._torch.futures."))
         }
         were_parked, self._were_parked = self._were_parked, False
-        in_python = {each.native_id for each in threading.enumerate() if each.ident not in in_torch}
+        in_python = {each.native_id for each in all_threads() if each.ident not in in_torch}
         with contextlib.suppress(OSError):
             threads = set(map(int, os.listdir("/proc/self/task"))) - in_python
             self._were_parked = bool(in_torch) and all(map(is_parked, threads))
@@ -131,7 +131,7 @@ def _may_act_on_a_signal(main: int) -> bool:
 
 def _blocked_threads(native: _NativeWaits) -> dict[int, bool]:
     """Of those that may run the script's code."""
-    names = {thread.ident: thread.name for thread in threading.enumerate()}
+    names = {thread.ident: thread.name for thread in all_threads()}
     frames = {
         thread: frame
         for thread, frame in sys._current_frames().items()

@@ -1,0 +1,15 @@
+# A successful job killed the compressor that had its results
+
+**Found by.** An independent check of the clients, run by a model. 0.7.0 has it too.
+
+**How it showed.** Each rank wrote its results to `xz`, closed the pipe and ended. The files were empty, the status was 0, and nothing was printed. Under torchrun they became whole.
+
+**Cause.** Only a job that was stopped or had failed [gave its programs time](a-scripts-child-was-killed-unwarned.md).
+
+**Fix.** A successful one gives them the same 30 s, with no signal. The relay names those that it has awaited for 3 s, and those that it then kills.
+
+**Not chosen.** Leaving them, as torchrun does, breaks the promise that nothing outlives a generation. Waiting only for those that use a core would kill an upload.
+
+**Cost.** A job that leaves a server running ends 30 s later. Forks get the time too, so `os._exit(0)` beside a process pool can cost as much.
+
+**Tests.** `test_a_successful_job_lets_a_program_finish_with_its_results` and `test_a_successful_job_names_a_program_that_it_kills`.
