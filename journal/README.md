@@ -639,6 +639,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A marker's name was guessed, and it became another](a-markers-name-was-guessed.md) | A nearby word, or a variable, passed for its name. |
 | [A search that was cut short named a marker](a-search-that-was-cut-short-named-a-marker.md) | The routes that it had found passed for all of them. |
 | [A module's marker was restored as a stranger](a-modules-marker-was-restored-as-a-stranger.md) | Only the controller named markers. |
+| [A program with no session could not renew a moved value](a-program-with-no-session-could-not-renew.md) | It knew no host that was left. |
+| [The suspicions about saved values](the-suspicions-about-saved-values.md) | How each was tried. |
 | [A cut that healed host by host lost a supervisor's weights](a-cut-that-healed-host-by-host-lost-weights.md) | A renewal released the long claim, and that news travelled without the short one. |
 | [An update during a cut pinned the old weights](an-update-during-a-cut-pinned-old-weights.md) | Their release was forgotten before the cut holder returned. |
 | [A busy program's death pinned its weights](a-busy-programs-death-pinned-its-weights.md) | Its connections were reset, which did not pass for a death. |

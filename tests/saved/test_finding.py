@@ -37,6 +37,13 @@ def test_a_drained_host_says_where_a_value_went_and_so_does_its_successor(agents
     until(lambda: is_renewed_by_a_stranger(saved), PATIENCE_S)
 
 
+def test_a_program_with_no_session_asks_the_hosts_in_its_environment(agents, moved, monkeypatch):
+    saved, old, new = moved
+    agents.stop(old)
+    monkeypatch.setenv("OARLOCK_HOSTS", new)
+    assert is_renewed_by_a_stranger(saved)
+
+
 def test_a_search_covers_all_of_the_hosts_file_as_it_is_now(agents, moved, tmp_path):
     (saved, old, new), (reader,) = moved, agents.add(1)
     agents.stop(old)

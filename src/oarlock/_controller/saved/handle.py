@@ -61,7 +61,8 @@ class Saved:
     def release(self) -> Fetch:
         """Frees it, and is harmless to repeat. Never blocks: the future is done once the hosts have heard.
 
-        One that is out of reach keeps its copy for the rest of the time to live.
+        One that is out of reach keeps its copy for the rest of the time to live. A supervisor whose latest
+        update has restored it keeps it too.
         """
         return self._tell(Release(self._terms.id))
 
