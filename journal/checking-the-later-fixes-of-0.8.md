@@ -43,7 +43,7 @@ In the other, a new session took the slots of a service whose host was cut off f
 
 ## Leads with no test
 
-- A random mix of a depth, 2 MiB sends, bad requests and swaps inside steps ended in a cycle of waits in 2 runs of 7, and later in 2 of 4.
+- A random mix of a depth, 2 MiB sends, bad requests and swaps inside steps ended in a cycle of waits in 2 runs of 7, and later in 2 of 4. It had [three causes](a-swap-inside-a-step-deadlocked-two-streams.md).
 - A vLLM logits processor whose state depends on real logits was not rebuilt after a fault. [It now is.](a-processor-forgot-the-real-logits.md)
 - A frozen relay blocks `print`, and a save of 27 s was lost once. [It has since been reproduced, and has a test.](a-lost-relay-cost-its-scripts-their-saves.md)
 - Dropped objects that are not plain data now wait for a whole line: 519 MiB against 54 in one trial.

@@ -330,12 +330,11 @@ class PointToPoint:
 
     # Failures. The public methods are for the thread that runs commands.
 
-    def revoke(self) -> None:
-        """The running command has failed. The next may reuse the arrays of its transfers."""
-        health, revocation = self._health, self._revocation
+    def revoke(self, command: int) -> None:
+        """It has failed, and no earlier call is to come. The next may reuse the arrays of its transfers."""
         with self._matching.lock:
-            revocation.fail(health.command)
-            self._ended_in = health.command
+            self._revocation.fail(command)
+            self._ended_in = command
             self._matching.drop_stale(self._next_command())
             self._matching.refuse_hopeless()
         self._tender.wake()

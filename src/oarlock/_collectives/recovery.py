@@ -7,13 +7,19 @@ worker that keeps the others waiting owes progress.
 
 from __future__ import annotations
 
+import marshal
+
+from oarlock._codec.names import head_of
 from oarlock._collectives.context import current
 from oarlock._collectives.revocation import Doubts
+
+REVOKE = head_of(f"{__name__}:revoke") + marshal.dumps(())
+"""The payload of a positional command."""
 
 
 def revoke() -> None:
     """Follows a step that may be half issued."""
-    current().p2p.revoke()
+    (context := current()).p2p.revoke(context.health.command)
 
 
 def recover(doubts: Doubts, of_ended: Doubts) -> int:

@@ -4,29 +4,64 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable
-from typing import Any
 
+from oarlock._collectives.context import this_worker
+from oarlock._collectives.recovery import REVOKE
 from oarlock._health.stream_health import StreamHealth
-from oarlock._protocol.commands import BUSY, CALL, IN_BLOCK, IN_STEP, SCATTER, SEND, SUBSET
+from oarlock._io.frames import Frame
+from oarlock._protocol.commands import (
+    BUSY,
+    BUSY_PREFIX,
+    CALL,
+    DEFINE,
+    IN_BLOCK,
+    IN_STEP,
+    SCATTER,
+    SEND,
+    SUBSET,
+)
 from oarlock.errors import WorkerStuck
 
-_USERS = SEND, CALL, SCATTER, SUBSET, BUSY, IN_BLOCK, IN_STEP
+_USERS = SEND, CALL, SCATTER, DEFINE, IN_BLOCK, IN_STEP
+
+
+def _next_call(frames: list[Frame], receive: Callable[[], list[Frame]], size: int) -> Frame | None:
+    frames[:0] = reversed(receive())
+    prefix_bytes = {SUBSET: (size + 7) // 8 + 1, BUSY: BUSY_PREFIX.size}
+    for frame in reversed(frames):
+        kind, at = frame[0], 0
+        while kind in prefix_bytes:
+            at += prefix_bytes[kind]
+            kind = frame[3][at - 1]
+        if kind in _USERS:
+            return frame
+    return None
 
 
 def wait_for(
-    health: StreamHealth, commands: list[tuple[int, int]], is_barrier: bool, later: Callable[[], list[Any]]
+    health: StreamHealth,
+    commands: list[tuple[int, int]],
+    is_barrier: bool,
+    frames: list[Frame],
+    receive: Callable[[], list[Frame]],
 ) -> None:
-    """Each command comes after its stream. `later` takes the frames that follow, only to name one.
+    """Each command comes after its stream. It may add to `frames`, whose last is the next to run.
 
     A barrier may hold back the very command that would stop a loop. So there no command may take longer than
     `command_timeout_s`, whatever progress it makes. A backlog may, since it has an end.
+
+    The wait may lie between a broken step and its revocation, while the awaited commands wait for a peer that
+    only the revocation frees. So one that comes next takes effect meanwhile.
     """
     index, limit_s = health.rank - health.table.node.first, health.spec.command_timeout_s
     awaited = [(stream, last, health.table.done(index, stream)) for stream, last in commands]
-    running, since = dict[int, int](), 0.0
+    running, since, held = dict[int, int](), 0.0, None
     for stream, command, done in awaited:
         while not done.sleep_until(command):
             health.behind(stream)
+            held = held or _next_call(frames, receive, health.size)
+            if held and (held[0], held[3]) == (SEND, REVOKE):
+                this_worker().context(health).p2p.revoke(held[2])
             now = {
                 each: at + 1 for each, last, counters in awaited if (at := counters.values()[index]) < last
             }
@@ -34,9 +69,9 @@ def wait_for(
                 running, since = now, time.monotonic()
             elif is_barrier and time.monotonic() - since > limit_s:
                 others = " and ".join(f"command {number} of stream {each}" for each, number in now.items())
-                held = min((each[2] for each in later() if each[0] in _USERS), default=health.command + 1)
+                first = held[2] if held else health.command + 1
                 health.fail(
-                    f"could not start command {held} of stream {health.stream} for "
+                    f"could not start command {first} of stream {health.stream} for "
                     f"command_timeout_s={limit_s:g}, because {others} did not end. An exclusive() block lies "
                     "between them, or a change to what streams share: a script's class, its methods' "
                     "variables, the directory or sys.path. A mutable variable changes with each command that "

@@ -289,7 +289,7 @@ class Executor:
 
     def _after(self, detail: int, number: int, payload: Payload) -> None:
         barriers.wait_for(
-            self._health, marshal.loads(payload), bool(detail), lambda: self._frames + self._source.receive()
+            self._health, marshal.loads(payload), bool(detail), self._frames, self._source.receive
         )
 
     def _subset(self, detail: int, number: int, payload: Payload) -> None:
@@ -350,7 +350,7 @@ class Executor:
         permits.note_failure()
         if not is_value:
             self._outcomes.end_if_halfway(raised)
-            this_worker().context(health).p2p.revoke()
+            this_worker().context(health).p2p.revoke(health.command)
         health.tell(Failure(health.rank, number, raised.traceback, health.stream, bool(exhaustion(error))))
         self._replier.failure(commands.FAILURE, self._first_key + number, raised)
         permits.end_command(health)

@@ -68,7 +68,7 @@ class Admission:
     def __init__(self, generation: Generation, exclusive: Exclusive) -> None:
         self._generation, self._exclusive, self.lock = generation, exclusive, exclusive.lock
         self.lines = Lines(_expired)
-        self._epoch, self._moved_s = exclusive.epoch, 0.0
+        self._epoch, self._moved_s = exclusive.begin_lines(), 0.0
         """Those of the entry that went last."""
         self._movers: dict[Line, _Sleeper] = {}
         self._awaited: set[Running] = set()
@@ -200,6 +200,9 @@ class Admission:
 
     def _begin(self, entry: Entry) -> bool:
         if not self.lines.may_go(entry):
+            for line in self.lines.all:
+                if (first := line.first()) and first.epoch < min(entry.epoch, self.lines.owed_epoch):
+                    self._movers[line].wake()
             return False
         if entry.line.chores:
             entry.line.run_chores()

@@ -137,6 +137,9 @@ class Exclusive:
         """Those that have not been taken away. Only callers inside the last may issue."""
         self.barrier: dict[int, int] = {}
         """Replaced, and never changed."""
+        self.lines_barrier = self.barrier
+        """The latest that began no epoch. Commands that wait from before a block must not pass its own, which
+        could fall between their stages."""
         self.epoch = 0
         """Counts the barriers that waiting commands must keep to."""
         self._held_back: set[object] = set()
@@ -260,10 +263,20 @@ class Exclusive:
             self._held_back.discard(caller)
         return True
 
-    def set_barrier(self) -> None:
+    def begin_lines(self) -> int:
+        """Returns the epoch, whose barrier is in its place, since no command has waited yet."""
+        with self.lock:
+            self.lines_barrier = self.barrier
+            return self.epoch
+
+    def set_barrier(self, begins_epoch: bool = False) -> None:
         for numbering in self.numberings:
             numbering.limit = -1  # First, so that no command slips in behind the barrier.
         self.barrier = {stream: numbering.number for stream, numbering in enumerate(self.numberings)}
+        if begins_epoch:
+            self.epoch += 1
+        else:
+            self.lines_barrier = self.barrier
 
     def issue_postponed(self, stream: int) -> None:
         """Issues the fetches that the stream's next command would overtake. It waits as that would."""
@@ -272,13 +285,11 @@ class Exclusive:
                 fetch()
                 with self.lock:
                     if self.postponed.get(fetch) and barrier is not self.barrier:
-                        self.set_barrier()  # The last one was set without this fetch.
-                        self.epoch += 1
+                        self.set_barrier(begins_epoch=True)  # The last one was set without this fetch.
                     self.postponed.pop(fetch, None)
 
     def _set_blocks(self, blocks: tuple[Block, ...]) -> None:
-        self.set_barrier()
-        self.epoch += not all(each.is_from_line for each in {*blocks} ^ {*self.blocks})
+        self.set_barrier(not all(each.is_from_line for each in {*blocks} ^ {*self.blocks}))
         for each in {*blocks} ^ {*self.blocks}:
             each.barriers.append(self.barrier)
         self.blocks = blocks

@@ -222,10 +222,14 @@ class Gate:
         self.sequencer.in_turn = partial(admission.after_waiting, self.line)
         self.line.numbering, self.sequencer.set_limit = self.sequencer.numbering, self.set_limit
         self.sequencer.needs_line, self.line.has_open_step = self.needs_line, self._has_open_step
+        self.sequencer.is_before_a_block = self._is_before_a_block
         self.pushes = PushLimits(queue.streams.generation, self.sequencer, queue.streams.exclusive, self.line)
 
     def _has_open_step(self) -> bool:
         return any(step.unit and step.unit.is_admitted for step in self.sequencer.issuers.steps.half_issued())
+
+    def _is_before_a_block(self) -> bool:
+        return bool((first := self.line.first()) and first.epoch < self.queue.streams.exclusive.epoch)
 
     def needs_line(self) -> bool:
         """Whether a call does even under the limit: for a chore, a free or its step's fate."""

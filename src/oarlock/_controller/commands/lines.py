@@ -5,6 +5,7 @@ come in *units*: one command, a step, or an `exclusive` block's. A unit is eithe
 single write, so it runs on all of its workers or on none.
 
 Each end of an `exclusive` block begins an *epoch*. No entry goes while any line has one of an earlier epoch.
+So those need no room while the rest of an admitted unit is behind them: its first stages may hold that up.
 
 Ctrl-C may land anywhere here. Each method can be called again to finish what it began.
 """
@@ -217,7 +218,8 @@ class Lines:
     def __init__(self, on_expiry: Callable[[Unit], Reason]) -> None:
         self._on_expiry = on_expiry
         self.all: list[Line] = []
-        self.serial = 0
+        self.serial = self.owed_epoch = 0
+        """The latest entry's serial, and the latest epoch in which an admitted unit has had an entry."""
         self._expiries: list[tuple[float, int, Unit]] = []
         self._withdrawn: deque[Unit] = deque()
         """Those whose entries may still be in their line."""
@@ -235,7 +237,7 @@ class Lines:
             unit.entries[entry] = line.commands[entry] = None
             unit.serial = entry.serial
             if unit.is_admitted:
-                line.owed_until = entry.serial
+                line.owed_until, self.owed_epoch = entry.serial, entry.epoch
             elif unit.reason:
                 self._withdrawn += [unit]
         entry.on_added()
@@ -264,12 +266,14 @@ class Lines:
         line, unit = entry.line, entry.unit
         if self.is_behind_a_block(entry) or any(each.is_waiting for each in entry.inputs):
             return False
-        return not unit or bool(unit.reason) or entry.serial <= line.owed_until or not line.in_the_way()
+        is_owed = entry.serial <= line.owed_until or entry.epoch < self.owed_epoch
+        return not unit or bool(unit.reason) or is_owed or not line.in_the_way()
 
-    @staticmethod
-    def admit(entry: Entry) -> None:
+    def admit(self, entry: Entry) -> None:
         if (unit := entry.unit) and not unit.reason:
-            entry.line.owed_until = max(entry.line.owed_until, next(reversed(unit.entries)).serial)
+            last = next(reversed(unit.entries))
+            entry.line.owed_until = max(entry.line.owed_until, last.serial)
+            self.owed_epoch = max(self.owed_epoch, last.epoch)
             unit.is_admitted = True
 
     def admit_if_next(self, entry: Entry) -> None:

@@ -25,6 +25,7 @@ from typing import Any
 
 from oarlock._codec.decoder import POSITIONAL
 from oarlock._codec.names import head_of
+from oarlock._collectives.recovery import REVOKE
 from oarlock._compat.tasks import calling_task
 from oarlock._controller.commands.exclusive_and_busy import Block, Busy, Exclusive, from_line, in_changes
 from oarlock._controller.commands.issuers import NOT_ISSUING, Issuer, Issuers
@@ -46,7 +47,6 @@ _LOCK_GRACE_S = 0.05
 _FREE_AT_ONCE, _SPLITS_AT_ONCE = 10_000, 1000
 _USERS_KINDS = frozenset({SEND, CALL, SCATTER, FETCH, commands.DEFINE, commands.CONFIGURE})
 """The others are the runtime's own. Neither an `exclusive` block nor a cancellation holds them back."""
-_REVOKE = head_of("oarlock._collectives.recovery:revoke") + marshal.dumps(())
 _RECOVER_ALONE = head_of("oarlock._collectives.recovery:recover_alone")
 
 Freed = int | tuple[int, int] | list[int] | bytes | str
@@ -112,6 +112,8 @@ class Sequencer:
         """Runs a quick action behind any commands that wait in the controller. It never blocks."""
         self.set_limit: Callable[[int], None] | None = None  # `Gate.set_limit`, once the stream has a line.
         self.needs_line: Callable[[], bool] | None = None  # Likewise `Gate.needs_line`.
+        self.is_before_a_block: Callable[[], bool] = bool
+        """Whether commands from before the latest block still wait in its line."""
         self._barrier: dict[int, int] = {}
         self._last_sync = self.revoked_in = 0
         self.window = Window(generation, self.sets, self.numbering)
@@ -293,7 +295,7 @@ class Sequencer:
     def revoke_now(self, is_users: bool = True) -> int:
         """Only once between two of the user's commands, however many steps have been withdrawn there."""
         if self.revoked_in < max(1, *self.sets.latest()):
-            self.revoked_in = self._force(SEND, POSITIONAL, _REVOKE, self.everyone if is_users else None)
+            self.revoked_in = self._force(SEND, POSITIONAL, REVOKE, self.everyone if is_users else None)
         return self.revoked_in
 
     def recover_alone(self, up_to: int, orphan: int) -> None:
@@ -378,7 +380,7 @@ class Sequencer:
                         if not needed_turn:
                             continue
                         exclusive.take_turn(self._stream)
-                    self._pass_barrier()
+                    self._pass_barrier(is_users)
                     if self.splits and not self._post_splits(limit):
                         continue
                     if (number := post(self.write, kind, detail, payload, noted, limit)) < 0:
@@ -418,8 +420,10 @@ class Sequencer:
         with (results := self._generation.results).lock:
             results.splits.follow(key_of(self._stream, self.number), key_of(stream, number), results.done)
 
-    def _pass_barrier(self) -> None:
-        if (barrier := self._exclusive.barrier) is not self._barrier:
+    def _pass_barrier(self, is_users: bool) -> None:
+        is_earlier = (from_line.get() or not is_users) and self.is_before_a_block()
+        barrier = self._exclusive.lines_barrier if is_earlier else self._exclusive.barrier
+        if barrier is not self._barrier:
             if others := [each for each in barrier.items() if each[0] != self._stream]:
                 self.numbering.post(self.write, commands.AFTER, 1, marshal.dumps(others), None, _UNLIMITED)
                 for each in others:

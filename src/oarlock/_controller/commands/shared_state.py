@@ -84,6 +84,7 @@ class SharedState:
         if len(numberings) == 1 and self._changes:
             last = int(min(self._changes[0][0], numberings[0].number))
             self._exclusive.barrier = {0: max(last, self._exclusive.barrier.get(0, 0))}
+            self._exclusive.lines_barrier = self._exclusive.barrier
 
     def issue(
         self,
