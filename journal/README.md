@@ -718,6 +718,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An update's pool took a request's error](an-updates-pool-took-a-requests-error.md) | A request's thread is one that has been in a `use` block. |
 | [An update took a raised error for a caught one](an-update-took-a-raised-error-for-caught.md) | Only a function that the error reached, and that then returned, has caught it. |
 | [An `async` update lost its task's error](an-async-update-lost-its-tasks-error.md) | An error counted as caught once a task had got it, though nobody read that task. |
+| [An update waited for a thread that it kept out](an-update-waited-for-a-thread-that-it-kept-out.md) | A pool's thread cannot be told from a request's, so the update now fails promptly. |
+| [A request's unread error fails an update](an-unread-error-fails-an-update.md) | It may have been half of a swap. |
 | [An `async` update failed for an error that it had caught](an-async-update-failed-for-a-caught-error.md) | A coroutine's frame forgets its caller. |
 | [A request's `sync` took an update's error](a-requests-sync-took-an-updates-error.md) | On a session that `current()` had never returned, every thread counted as the update's. |
 | [A cancelled update went on holding up steps](a-cancelled-update-held-up-steps.md) | Its thread went on asking for the exclusive block, which keeps new steps back. |

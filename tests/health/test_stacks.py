@@ -49,6 +49,20 @@ def test_a_stream_that_loops_is_named_with_its_own_stack():
         session.stream().call(step).get()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel restarts no sleep after a handler")
+def test_a_look_cuts_no_native_sleep_short(gate):
+    def sleep():
+        open(gate._path + ".reached", "w").close()
+        return ctypes.CDLL(None).sleep(20)
+
+    with rig.fleet_of(1) as hosts, oarlock.Session(1, hosts=hosts, name="asleep") as session:
+        left_s = session.call(sleep)
+        until(lambda: gate.reached)
+        with rig.command_line("status", "asleep", "--hosts", hosts[0], "--stack", "0") as program:
+            program.output()
+        assert left_s.get() == 0
+
+
 SIGNALLER = """
 import os, sys, time
 for _ in range(40_000):

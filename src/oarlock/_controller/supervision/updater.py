@@ -4,13 +4,19 @@ from __future__ import annotations
 
 import contextlib
 import inspect
+import math
+import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable, Sequence
 from contextvars import ContextVar, copy_context
 from itertools import filterfalse
 from typing import Any, Generic, NoReturn, TypeVar
 
+from oarlock._compat.awaited_threads import waits_only_for
+from oarlock._compat.threads import waits_for_a_thread
+from oarlock._controller.commands.exclusive_and_busy import Exclusive
 from oarlock._controller.commands.failures import Failure
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import has_been_inside
@@ -30,6 +36,12 @@ _SILENT_POLL_S = 0.05
 _GIVEN_UP = "the update was given up"
 _IN_A_BLOCK = "An update cannot catch an error of an `exclusive` block: try what may fail before the block."
 _UNCAUGHT = "To have an update go on after this error, catch it with `except` in the update's function."
+_DEADLOCK = (
+    "the update's function waits for a thread whose commands wait for the update, since current() or "
+    "replace() has returned this session: run that thread's work with contextvars.copy_context().run"
+)
+_DEADLOCK_S = 2.0
+"""It must last, since a pool may be between two jobs."""
 _applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
 """The update whose function the caller is in."""
 
@@ -161,6 +173,22 @@ def _carry_out(run: Run, update: Update, replica: Replica[Any], wake: Callable[[
             run.news.get()
 
 
+def _is_deadlocked(thread: threading.Thread, session: Session) -> bool:
+    """Whether an update's thread waits for others, which its exclusive block keeps out for ever."""
+    exclusive = session._streams.exclusive
+    frames = sys._current_frames() if exclusive._held_back else {}
+    if not (own := frames.get(thread.ident or 0)) or not waits_for_a_thread(own):
+        return False
+    kept_out = {
+        other: innermost
+        for other, innermost in frames.items()
+        for frame, _ in traceback.walk_stack(innermost)
+        if frame.f_code is Exclusive.wait.__code__
+        and (frame.f_locals["self"], frame.f_locals["expiry_s"]) == (exclusive, math.inf)
+    }
+    return [each.thread for each in exclusive.blocks] == [thread] and waits_only_for(own, kept_out)
+
+
 class Updater(Generic[_T]):
     """For the scheduler's thread only."""
 
@@ -172,6 +200,7 @@ class Updater(Generic[_T]):
         self._begun: set[Update] = set()
         """Those whose claims are open."""
         self.threads: list[threading.Thread] = []
+        self._deadlocked_since = math.inf
 
     @property
     def awaits_a_session(self) -> bool:
@@ -232,6 +261,13 @@ class Updater(Generic[_T]):
             self._start(rollout, replica)
         if any(each.is_waiting and not (each.update or each.replaces) for each in waiters):
             rollout.give_way(now)
+        paused = roster.paused if rollout.run.has_begun and not rollout.is_over else None
+        if not (paused and _is_deadlocked(self.threads[-1], paused.session)):
+            self._deadlocked_since = math.inf
+        elif now > self._deadlocked_since + _DEADLOCK_S:
+            rollout.fail(RuntimeError(_DEADLOCK))
+        else:
+            self._deadlocked_since = min(self._deadlocked_since, now)
         if rollout.is_over:  # The next begins a turn later, so the requests that have waited go first.
             self._call, waiter.error = None, rollout.error
             waiter.settle(roster.serving[0] if rollout.error is None else None)

@@ -1,0 +1,51 @@
+"""An update on a session that `current()` has returned keeps every other thread's commands out."""
+
+import concurrent.futures
+import contextvars
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import oarlock
+from tests.fleet.test_update import Model, ask, load
+from tests.support.fleet import until
+
+
+def by_result(pool, model):
+    pool.submit(load(1), model).result()
+
+
+def by_wait(pool, model):
+    concurrent.futures.wait([pool.submit(load(1), model) for _ in range(3)])
+
+
+def by_join(_, model):
+    with ThreadPoolExecutor(1) as own:
+        own.submit(load(1), model)
+
+
+@pytest.mark.parametrize("wait", [by_result, by_wait, by_join])
+def test_an_update_that_waits_for_a_thread_which_it_keeps_out_is_refused(wait, monkeypatch):
+    with ThreadPoolExecutor(2) as pool, oarlock.Supervisor(Model, 1) as supervisor:
+        monkeypatch.setattr(supervisor._scheduler.updater, "_limits_s", (60, 20))
+        supervisor.current()
+        with pytest.raises(RuntimeError, match="copy_context"):
+            supervisor.update(lambda model: wait(pool, model))
+        assert ask(supervisor) == 0
+
+
+def test_an_update_may_wait_for_its_own_job_while_it_keeps_a_request_of_that_pool_out():
+    def load_slowly(model):
+        has_begun.set()
+        until(lambda: model.session._streams.exclusive._held_back, 60)
+        time.sleep(0.3)  # For the supervisor to look.
+        model.load(1)
+
+    has_begun = threading.Event()
+    with ThreadPoolExecutor(2) as pool, oarlock.Supervisor(Model, 1) as supervisor:
+        model = supervisor.current()
+        request = pool.submit(lambda: has_begun.wait(60) and model.answer())
+        supervisor.update(lambda _: pool.submit(contextvars.copy_context().run, load_slowly, model).result())
+        assert request.result() == 1
