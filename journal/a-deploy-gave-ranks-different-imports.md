@@ -28,11 +28,17 @@ The next compared a file's time of change with the records' of modification, and
 
 The loop with real pip then found a fifth. A rank that had read a new `RECORD` before pip finished it kept that list for good, and so imported the new version. A changed record is now read again, and one that ends within a line counts as missing.
 
-**Still open.** A data file that a program opens cannot be told from one that is meant to change, such as new weights, so no fix is known. A module that `spec_from_file_location` loads is such a file, and asks no finder.
-Files that were in Python's own folders at the start, and change with no record, are not compared: that takes the thousands of round trips. The test is `test_ranks_do_not_mix_two_versions_of_a_data_file`.
-A rank that finds no module and keeps a fallback makes the same imports as one that checks for a package before installing it: `test_ranks_do_not_mix_a_fallback_with_a_module_that_came_later`. `py_modules` covers these for the program's own packages.
+An independent check of those fixes, run by a model, found two regressions and a gap:
 
-**Cost.** Two store calls, and two keys, for each of the program's own or newly installed modules that a worker imports. Two `stat`s for each of a library's.
-An import that fails took 0.6 ms in place of 0.13, in one run on a loaded machine. Where its folders have changed it also asks the store, and took 1.2 to 1.8 ms.
+- A host that generates or installs a module when its import fails was refused, because another host had been quicker. An absence now counts only against an import on the same host.
+- Settings that a launcher wrote just before the start counted as new, through the 2 s that were allowed for coarse clocks. Those now apply only to a time of whole seconds.
+- The finder of `pip install -e` comes after Python's, so its top-level files were never compared. They now are.
+
+**Still open.** A data file that a program opens cannot be told from one that is meant to change, such as new weights, so no fix is known. A module that `spec_from_file_location` loads is such a file, and asks no finder. Zip files and other libraries' finders were not tried: one loader serves all of their modules, and those need have no file (`test_ranks_do_not_mix_two_versions_of_a_zip_file`).
+Files that were in Python's own folders at the start, and change with no record, are not compared: that takes the thousands of round trips. The test is `test_ranks_do_not_mix_two_versions_of_a_data_file`.
+A rank that finds no module and keeps a fallback makes the same imports as one that checks for a package before installing it, here or on another host: `test_ranks_do_not_mix_a_fallback_with_a_module_that_came_later`. `py_modules` covers these for the program's own packages.
+
+**Cost.** Three store calls, and up to three keys, for each of the program's own or newly installed modules that a worker imports. Two `stat`s for each of a library's.
+An import that fails took 0.4 to 0.9 ms in place of 0.13, on a loaded machine. Where its folders have changed it also asks the store, and took 1 to 2.8 ms.
 
 **Tests.** tests/host/test_deploys.py.

@@ -11,7 +11,9 @@ from pathlib import Path
 import pytest
 
 import oarlock
+from tests.host.test_environments import permitted
 from tests.support import sessions as rig
+from tests.support.fleet import COMMAND, running
 
 
 @pytest.fixture
@@ -221,6 +223,15 @@ def test_ranks_do_not_mix_a_fallback_with_a_module_that_came_later(install):
         assert len(set(session.call(load, cache).gather())) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only modules with a file are compared")
+def test_ranks_do_not_mix_two_versions_of_a_zip_file(current, tmp_path):
+    with oarlock.Session(2) as session, contextlib.suppress(oarlock.CommandError):
+        for rank, release in enumerate(("1", "100")):
+            archive = shutil.make_archive(tmp_path / "code", "zip", tmp_path / release)
+            session.on(rank).call(lambda path: (sys.path.insert(0, path), scale()), archive).get()
+        assert len(set(session.call(scale).gather())) == 1
+
+
 def test_two_hosts_that_both_got_new_versions_do_not_mix_them(current):
     with rig.open_session(2, (1, 1)) as session:
         session.call(lambda: sys.path.insert(0, str(current))).gather()
@@ -246,3 +257,41 @@ def test_a_record_that_is_half_written_hides_no_upgrade(install):
             record.write_text(text)
             with pytest.raises(oarlock.CommandError, match="layer has been installed anew"):
                 session.on(1).call(scale).get()
+
+
+def test_a_host_may_lack_a_module_that_another_has_made(current):
+    with rig.open_session(2, (1, 1)) as session:
+        session.call(lambda: sys.path.insert(0, str(current))).gather()
+        assert session.on(0).call(scale).get() == 1
+        remove(current)
+        assert session.on(1).call(scale_or_fallback).get() == 0
+
+
+def test_ranks_do_not_mix_two_versions_of_an_editable_install(current):
+    def add_finder():
+        def find_spec(name, *_):
+            return (
+                importlib.util.spec_from_file_location(name, current / "layer.py") if name == "own" else None
+            )
+
+        sys.meta_path.append(type("Finder", (), {"__module__": "__editable___own", "find_spec": find_spec}))
+
+    with oarlock.Session(2) as session:
+        session.call(add_finder).gather()
+        assert_second_rank_is_refused(session, lambda: edit(current), "own")
+
+
+def test_hosts_may_have_their_own_settings_from_just_before_the_start(current, tmp_path):
+    with contextlib.ExitStack() as stack:
+        hosts = []
+        for release in ("1", "100"):
+            mount = f'mount --bind {tmp_path / release} {current} && exec "$@"'
+            box = [*permitted("unshare", "-Urm"), "sh", "-c", mount, "sh"]
+            command = [*box, *COMMAND, "agent", "--slots", "1", "--listen", "127.0.0.1:0"]
+            agent = stack.enter_context(running(command))
+            hosts.append(rig.ADDRESS.search(agent.stdout.readline())[0])
+        oarlock.Session(2, hosts=hosts).close()  # The next start is quick.
+        for release in ("1", "100"):
+            (tmp_path / release / "layer.py").touch()
+        with oarlock.Session(2, hosts=hosts) as session:
+            assert sorted(session.call(scale).gather()) == [1, 100]

@@ -14,7 +14,7 @@ import sys
 import time
 from collections.abc import Sequence
 from functools import partial
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import ModuleSpec, PathFinder, all_suffixes
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -30,8 +30,9 @@ from oarlock._store.protocol import UNCOUNTED
 from oarlock._worker.upgrades import Upgrades, place_of
 from oarlock.errors import ChannelError, OarlockError, Refused, SessionEnded
 
-_TICK_S = 2
-"""The coarsest of file systems' clocks."""
+_TICK_S, _FINE_TICK_S = 2, 0.01
+"""The coarsest of file systems' clocks, and of those that give fractions of a second."""
+_EDITABLE = "__editable__", "editables."
 _REMEDY = "Call restart() to give all ranks the same, or send the module with py_modules"
 _NO_STORE = SessionEnded, ChannelError
 """Exit handlers import too."""
@@ -45,11 +46,16 @@ class _Hook(partial[None]):
 
 
 class ImportVersions:
-    """An import hook that finds what `PathFinder` would."""
+    """An import hook that finds what Python would."""
 
     def __init__(self, store: Store, rank: int, host: str) -> None:
         self._host, self._imported = host, set[str]()
-        self._store, self._rank, self._pid, self._began_s = store, rank, os.getpid(), time.time() - _TICK_S
+        self._store, self._rank, self._pid, self._began_s = (
+            store,
+            rank,
+            os.getpid(),
+            time.time() - _FINE_TICK_S,
+        )
         folders = *site.getsitepackages(), site.getusersitepackages()
         own = os.path.dirname(os.__file__), Path(__file__).parents[1]
         self._installed = tuple(f"{each}/" for each in (*folders, *own))
@@ -71,7 +77,7 @@ class ImportVersions:
         has_installed = not is_runtimes and upgrades.look()
         if not has_installed and path and all(each.startswith(self._installed) for each in path):
             return None
-        if not ((spec := PathFinder.find_spec(name, path)) and (file := spec.origin)):
+        if not ((spec := _find(name, path)) and (file := spec.origin)):
             if not is_runtimes:
                 self._check_absence(name, sys.path if path is None else path, has_installed)
             return None
@@ -84,21 +90,23 @@ class ImportVersions:
         return spec
 
     def _check_absence(self, name: str, path: Sequence[str], has_installed: bool) -> None:
-        """Where one rank has imported a module, another must not take its fallback."""
+        """A rank takes no fallback for a module that its host had. Another host may have yet to make it."""
         for folder in path:
             with contextlib.suppress(*_NO_STORE, OSError, TypeError):  # `sys.path` may hold anything.
                 place = os.path.join(os.path.abspath(folder), name.rpartition(".")[2])
                 if place in self._imported or (place.startswith(self._installed) and not has_installed):
                     continue
                 _refuse_upgrade(self._upgrades.behind_absence(place) if has_installed else "", name)
-                if self._may_have_gone(place) and self._store.check([_key_of(place)]):
+                keys = [key := _key_of(place), f"{key}@{self._host}"]
+                if self._may_have_gone(place) and self._store.check(keys) and not _has_come(place):
                     raise Refused(
                         f"{place} has gone during this session, and another rank has imported it. {_REMEDY}"
                     )
 
     def _may_have_gone(self, place: str) -> bool:
         folders = [each for each in Path(place).parents if each.exists()]
-        return folders[0].stat().st_ctime >= self._began_s or has_changed_since(self._began_s, folders)
+        since_s = self._began_s - _TICK_S
+        return folders[0].stat().st_ctime >= since_s or has_changed_since(since_s, folders)
 
     def _is_second(self, package: str, records: str) -> bool:
         """Of a package that is new in this generation, the first version that any rank imports counts."""
@@ -118,6 +126,7 @@ class ImportVersions:
             with contextlib.suppress(*_NO_STORE):
                 is_counted = bool(self._store.add(f"{key}/ranks", 1))
                 self._compare(key, file)
+                self._store.set(f"{key}@{self._host}", b"")
             loader.exec_module(module)
             self._imported.add(place)
         except Exception:
@@ -130,7 +139,7 @@ class ImportVersions:
         """Hosts may have had different files all along, such as their settings."""
         digest, is_new = digest_of(file), True
         with contextlib.suppress(OSError):
-            is_new = has_changed_since(self._began_s, [Path(file), *Path(file).parents])
+            is_new = has_changed_since(self._began_s, [Path(file), *Path(file).parents], _TICK_S)
         own = msgspec.json.encode((digest, is_new, self._rank, self._host))
         first_digest, was_new, rank, host = msgspec.json.decode(
             self._store.compare_set(key, None, own)[1] or own
@@ -140,6 +149,18 @@ class ImportVersions:
                 f"{file} has changed during this session, and rank {rank} has imported another version. "
                 f"{_REMEDY}. If each host is meant to have its own, load it with runpy.run_path()"
             )
+
+
+def _find(name: str, path: Sequence[str] | None) -> ModuleSpec | None:
+    """`pip install -e` adds a finder after `PathFinder`. Other finders may do anything when asked."""
+    editable = (each for each in sys.meta_path if str(getattr(each, "__module__", "")).startswith(_EDITABLE))
+    specs = filter(None, (each.find_spec(name, path) for each in editable))
+    return PathFinder.find_spec(name, path) or next(specs, None)
+
+
+def _has_come(place: str) -> bool:
+    """Another rank may have made and imported it since this one's search."""
+    return any(os.path.exists(place + each) for each in (*all_suffixes(), "/__init__.py"))
 
 
 def _key_of(place: str) -> str:
