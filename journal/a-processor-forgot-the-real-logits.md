@@ -15,8 +15,13 @@ Its grammar, seed and thinking budget begin again with it. A request that is set
 | Fail one whose processor reads the stand-in's values | One that keeps a single token's logit reads it too, and has no state. |
 | Compute the earlier logits in one pass | A processor sees them only after the grammar's mask and the other processors. |
 
+**A mistake in that fix.** An independent check of it, run by a model, killed a second worker while 24 requests caught up. All became suspects, and caught up one by one.
+Now two lost steps make a suspect only at the same token (`test_requests_catch_up_together_after_a_second_fault`).
+
 **Cost.** On such a server, every request's pause is as long as its tokens took. One that kills its workers after its first token gets twelve tries, not four. Other servers pay nothing.
 
 **Not Oarlock's.** When vLLM preempts a request, a processor of the whole batch is told that it left and joined, as on vLLM's own executor. What it keeps then is up to it.
+vLLM also calls such a processor for each piece of a long prompt. That check showed that one which takes those calls for tokens answers differently after a fault, since its prompt is no longer cached.
+It has no one answer to keep: the pieces also depend on the cache and the batch when nothing fails.
 
 **Tests.** `test_a_processor_keeps_what_it_has_learned_from_real_logits`, whose three cases failed before, and `test_a_request_that_begins_again_goes_on_from_the_tokens_that_it_had_drawn`.

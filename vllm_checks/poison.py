@@ -71,3 +71,18 @@ class RememberingRows(LogitsProcessor):
         for row, force in self._rows.items():
             force((), logits[row])
         return logits
+
+
+class Noting(AdapterLogitsProcessor):
+    """Adds a request's letter to a file at each of its steps."""
+
+    def is_argmax_invariant(self):
+        return False
+
+    def new_req_logits_processor(self, params):
+        def note(tokens, logits):
+            with open(params.extra_args["note_in"], "a") as file:
+                file.write(params.extra_args["note"])
+            return logits
+
+        return note if "note" in (params.extra_args or {}) and os.environ["RANK"] == "0" else None

@@ -1,6 +1,7 @@
 """What else must hold as workers change: processors' state, other requests, and the model's revision."""
 
 import os
+import re
 import shutil
 import signal
 import urllib.request
@@ -30,7 +31,7 @@ def repository(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def server(repository):
-    processors = "Poison", "Counting", "Remembering", "RememberingRows"
+    processors = "Poison", "Counting", "Remembering", "RememberingRows", "Noting"
     flags = "--logits-processors", *(f"vllm_checks.poison:{each}" for each in processors)
     env = {"OMP_NUM_THREADS": "1", "PYTHONPATH": os.getcwd(), "HF_HUB_CACHE": str(repository.parent)}
     with Server(GPT2, 2, *FLAGS, *flags, VLLM_SERVER_DEV_MODE="1", **env) as running:
@@ -93,6 +94,26 @@ def test_a_request_that_begins_again_goes_on_from_the_tokens_that_it_had_drawn(s
     )
     places = zip(tokens, answer.choices[0].prompt_logprobs[1:], strict=True)
     assert len(tokens) == COUNT and max(each[str(token)]["rank"] for token, each in places) <= 4
+
+
+def test_requests_catch_up_together_after_a_second_fault(server, tmp_path):
+    def calls():
+        return path.read_text() if path.exists() else ""
+
+    (pids,), path = server.sessions(1), tmp_path / "calls"
+    with ThreadPoolExecutor(2) as pool:
+        notes = [{"note": each, "note_in": str(path)} for each in "ab"]
+        jobs = [pool.submit(server.tokens, "Hello", 200, vllm_xargs=each) for each in notes]
+        server.wait_for(lambda: min(map(calls().count, "ab")) >= 100)
+        for count in 10, 40:
+            moves = server.log.count("Requests now run")
+            kill(server, pids)
+            server.wait_for(lambda moves=moves: server.log.count("Requests now run") > moves)
+            path.write_text("")
+            server.wait_for(lambda count=count: len(calls()) >= count)
+            pids = [int(re.findall(r"Workers are ready.*?pid (\d+)", server.log)[-1])]
+        assert set(calls()[:40]) == {"a", "b"}
+    assert jobs[0].result() == jobs[1].result()
 
 
 def test_a_request_that_kills_its_workers_fails_no_other(server):

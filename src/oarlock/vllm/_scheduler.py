@@ -26,7 +26,7 @@ _MAX_LOST_STEPS = 4
 _MAX_LOST_STEPS_FOR_A_TOKEN = 12
 """A long one begins again on new workers, so it may have good steps before each that kills them."""
 _SHARED_LOST_STEPS = 2
-"""After these a request runs alone until its next token, so that the others take no blame for it."""
+"""After these at one length a request runs alone until its next token, so that others take no blame."""
 log = init_logger("vllm.oarlock")
 
 
@@ -35,8 +35,8 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         super().__init__(*args, **kwargs)
         self._has_workers = self._suspect_has_room = True
         self._unknown_to_workers: set[str] = set()
-        self._lost_at = WeakKeyDictionary[Any, list[int]]()
-        """How many tokens a request had sent at each of its lost steps."""
+        self._lost_at = WeakKeyDictionary[Any, dict[int, list[int]]]()
+        """A request's length at each of its lost steps, by how many tokens it had sent."""
         self._lost_in_a_row = WeakKeyDictionary[Any, int]()
         self._replays = Replays(self.vllm_config)
 
@@ -66,8 +66,7 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         suspects = [
             request
             for request, lengths in self._lost_at.items()
-            if lengths.count(self._replays.count_sent(request)) >= _SHARED_LOST_STEPS
-            and not request.is_finished()
+            if _are_suspect(lengths.get(self._replays.count_sent(request), [])) and not request.is_finished()
         ]
         if not suspects:
             return None
@@ -115,19 +114,26 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
     def _start_over(self, lost_step: Any) -> None:
         self.reset_prefix_cache(reset_running_requests=True)
         for name, request in self.requests.items():
-            sent = self._replays.count_sent(request)
+            sent, length = self._replays.count_sent(request), request.num_tokens
             # Only a new request gets its prompt's logprobs, so one that has sent nothing must be new too.
             if request.status == RequestStatus.PREEMPTED and (self._replays.are_needed or not sent):
                 self._replays.rewind(request)
             if name in lost_step.num_scheduled_tokens:
-                (lengths := self._lost_at.setdefault(request, [])).append(sent)
+                (lengths := self._lost_at.setdefault(request, {}).setdefault(sent, [])).append(length)
                 self._lost_in_a_row[request] = self._lost_in_a_row.get(request, 0) + 1
                 if self._lost_in_a_row[request] >= _MAX_LOST_STEPS:
                     self._fail(request, f"its workers were lost {_MAX_LOST_STEPS} times in a row")
-                elif (count := lengths.count(sent)) >= _MAX_LOST_STEPS_FOR_A_TOKEN:
+                elif (count := len(lengths)) >= _MAX_LOST_STEPS_FOR_A_TOKEN:
                     self._fail(request, f"its workers were lost {count} times with no new token")
         self._unknown_to_workers = {name for name, each in self.requests.items() if each.num_output_tokens}
 
     def _fail(self, request: Any, reason: str) -> None:
         log.error("Request %s failed: %s", request.request_id, reason)
         self.grammar_compile_error_reqs.add(request.request_id)  # vLLM ends these, and tells their clients.
+
+
+def _are_suspect(lengths: list[int]) -> bool:
+    """Lengths differ only in a replay. A few such losses are chance, and replays one by one take long."""
+    return (
+        len(lengths) >= _MAX_LOST_STEPS or max(map(lengths.count, lengths), default=0) >= _SHARED_LOST_STEPS
+    )
