@@ -16,5 +16,7 @@ The test is `test_a_handler_that_calls_a_helper_keeps_its_save_behind_a_long_nat
 **It has been narrowed.** The guess now follows a handler into its own methods and its global functions, and knows more calls that save nothing, such as `logger.error` and `signal.Signals`.
 It had counted names against calls, so `if args.debug: ...` beside a `save()` passed for a log, and that handler lost its save to a stuck peer. It now looks at what each call calls.
 The tests are `test_a_handler_whose_helpers_only_set_a_flag_keeps_its_save_behind_a_long_native_call` and `test_a_handler_that_saves_is_not_taken_for_one_that_logs`.
+An independent check of that change, run by a model, found that it allowed a helper by its bare name, so a callback's `on_preempt`, which saved, passed for the trainer's empty one. Only a call on `self`, or of a global, is now followed.
+It also found `partial`, callable objects and five usual ways to log unknown, and they were added.
 
 **No guess can close the rest.** The expected failure's handler writes a file and returns, and so does a handler that saves. For 15 s, a late peer looks just like a stuck one. One script then needs the call to go on, and the other needs it to fail.

@@ -301,16 +301,16 @@ def test_a_script_that_sigterm_kills_loses_no_output(tmp_path):
 @pytest.mark.long
 def test_a_handler_whose_helpers_only_set_a_flag_keeps_its_save_behind_a_long_native_call(tmp_path):
     source = """
-        import ctypes, logging, oarlock
+        import ctypes, functools, logging, oarlock
         def tell(number):
-            logging.error("got %s", signal.Signals(number).name)
+            logging.getLogger().error("got {}".format(signal.Signals(number).name))
         class Trainer:
-            def hear(self, number, frame):
+            def __call__(self, number, frame):
                 tell(number)
                 self.stop_soon()
             def stop_soon(self):
                 self.is_stopping = True
-        signal.signal(signal.SIGTERM, (trainer := Trainer()).hear)
+        signal.signal(signal.SIGTERM, functools.partial(trainer := Trainer()))
         def signal_in_the_call():
             while not oarlock._collectives.context.current().health.is_waiting():
                 time.sleep(0.01)
@@ -325,8 +325,15 @@ def test_a_handler_whose_helpers_only_set_a_flag_keeps_its_save_behind_a_long_na
 @pytest.mark.long
 def test_a_handler_that_saves_is_not_taken_for_one_that_logs(tmp_path):
     source = """
-        import oarlock
-        signal.signal(signal.SIGTERM, lambda *_: sys.flags.debug or note("saved"))
+        import oarlock, types
+        callback = types.SimpleNamespace(on_stop=lambda: note("saved"))
+        class Trainer:
+            def hear(self, *_):
+                self.on_stop()
+                sys.flags.debug or callback.on_stop()
+            def on_stop(self):
+                pass
+        signal.signal(signal.SIGTERM, Trainer().hear)
         def signal_in_the_call():
             while not oarlock._collectives.context.current().health.is_waiting():
                 time.sleep(0.01)
@@ -337,3 +344,12 @@ def test_a_handler_that_saves_is_not_taken_for_one_that_logs(tmp_path):
     """
     finish(tmp_path, source, *RUN, "-n", "2")
     assert "saved0" in notes(tmp_path, "saved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the relay carries and counts output")
+def test_what_a_script_prints_after_the_loss_of_its_relay_is_shown_or_counted(tmp_path):
+    with start(tmp_path, AWAIT_STOP + "        print('last words')", *RUN) as program:
+        until(lambda: notes(tmp_path, "ready"), 60)
+        os.kill(named(program.process.pid, "oarlock-relay"), signal.SIGKILL)
+        _, output, errors = program.finish(60)
+    assert "last words" in output or "output were lost" in errors

@@ -90,14 +90,17 @@ def is_generated(function: types.FunctionType) -> bool:
     return function.__code__.co_qualname.startswith("__create_fn__.") or module.startswith("namedtuple_")
 
 
-def seems_to_call_only(code: types.CodeType, names: frozenset[str]) -> bool:
-    """Whether it raises nothing itself, and calls only globals and attributes that have those names."""
+def callees(code: types.CodeType) -> list[str]:
+    """What it calls, as written, such as "sys.exit". Those of `f().g()` are "f" and ".g". A `raise` is ""."""
     # A call begins in the source where its callee does.
-    last_read: dict[object, str] = {}
+    read: dict[object, str] = {}
+    found = []
     for each in dis.get_instructions(code):
         start = each.positions and (each.positions.lineno, each.positions.col_offset)
-        if each.opcode in dis.hasname:
-            last_read[start] = each.argval
-        elif each.opname.startswith(("CALL", "RAISE")) and last_read.pop(start, None) not in names:
-            return False
-    return True
+        if each.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+            read[start] = f"{read.get(start, '')}.{each.argval}"
+        elif each.opname.startswith(("LOAD_GLOBAL", "LOAD_FAST", "LOAD_DEREF")):
+            read[start] = str(each.argval)
+        elif each.opname.startswith(("CALL", "RAISE")):
+            found.append(read.pop(start, ""))
+    return found

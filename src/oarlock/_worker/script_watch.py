@@ -13,19 +13,18 @@ import sys
 import threading
 import time
 import traceback
-from inspect import getattr_static
-from types import FrameType, FunctionType, MethodType
+from types import FrameType
 
 from oarlock._collectives.context import this_worker
 from oarlock._collectives.held_signals import held_longer_than, survived
 from oarlock._collectives.nonblocking import waiting_with_timeout
-from oarlock._compat.bytecode import seems_to_call_only
 from oarlock._compat.threads import all_threads, waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
 from oarlock._os.thread_sleeps import is_parked
 from oarlock._protocol.timing import PING_S, SCRIPT_EXIT_S, now_ns
+from oarlock._worker.flag_handlers import only_sets_a_flag
 from oarlock._worker.relay_stand_in import RelayStandIn
 from oarlock.errors import SessionEnded, WorkerStuck
 
@@ -34,19 +33,6 @@ _NOT_FOR_WORK = {*_REQUESTS_TO_STOP, signal.SIGCHLD}
 _MOST_HELD_S = SCRIPT_EXIT_S / 2
 """A script that was told to stop has the other half of its time to save."""
 _GOES_ON_KEY = "oarlock.run/goes on after signal {:d}"
-_LOOK_UPS = frozenset({"Signals", "strsignal", "get_rank", "getpid", "monotonic"})
-_FLAGS_AND_LOGS = _LOOK_UPS | {
-    "set",
-    "append",
-    "add",
-    "print",
-    "debug",
-    "info",
-    "warning",
-    "error",
-    "critical",
-}
-_MOST_NESTED_HELPERS = 3
 _WAITING_MODULES = "oarlock._collectives.", "oarlock._torch.process_group", "oarlock._torch.group_streams"
 
 
@@ -96,27 +82,9 @@ def _fail_a_call_that_holds_up_a_stop(health: StreamHealth) -> None:
         survived.discard(number)
         store.set(_GOES_ON_KEY.format(number), b"")
     for number in _REQUESTS_TO_STOP & held_longer_than(_MOST_HELD_S):
-        if not (_only_sets_a_flag(signal.getsignal(number)) or store.check([_GOES_ON_KEY.format(number)])):
+        if not (only_sets_a_flag(signal.getsignal(number)) or store.check([_GOES_ON_KEY.format(number)])):
             name = signal.Signals(number).name
             health.fail(f"still waited for other ranks {_MOST_HELD_S:g} s after it got {name}", WorkerStuck)
-
-
-def _only_sets_a_flag(handler: object, depth: int = 0) -> bool:
-    """The late rank may be in a native call, and run no handler. A wrong guess only waits, as gloo does."""
-    owner = None
-    if type(handler) is MethodType:
-        owner, handler = handler.__self__, handler.__func__
-    if type(handler) is not FunctionType or depth > _MOST_NESTED_HELPERS:
-        return False
-    code, named = handler.__code__, handler.__globals__.get
-    helpers = (
-        name
-        for name in code.co_names
-        if _only_sets_a_flag(getattr_static(owner, name, named(name)), depth + 1)
-    )
-    return seems_to_call_only(code, _FLAGS_AND_LOGS) or seems_to_call_only(
-        code, _FLAGS_AND_LOGS.union(helpers)
-    )
 
 
 def _may_act_on_a_signal(main: int) -> bool:
