@@ -15,6 +15,9 @@ A step that waits for another thread's step hung in the same way.
 Now the streams whose steps have outlasted a hold stay held for as long again, while the others go. Renewing the hold at the awaited step's end was weighed first, but with two such streams each would begin a step while the other's ended.
 The first version remembered only the latest hold's streams. Repeats of its test failed 2 times in 25, probably because streams then took turns.
 
+**Still open.** The next such check showed steps that wait two deep. The middle stream outlasts a hold too, so both are let go at once. Nothing tells which of them needs the other.
+`test_a_swap_comes_right_after_a_step_that_has_waited_for_another_held_stream` is an expected failure.
+
 **Test.** `test_a_swap_that_waits_for_a_step_keeps_back_no_step_that_this_needs`, `test_a_swap_comes_right_after_a_step_that_has_outlasted_its_hold` and the one after it.
 
 **Cost.** A swap can wait for several rounds of steps that stay open for over 2 s.

@@ -10,6 +10,10 @@
 
 Waiting until the backlog was empty was weighed first, but a task that never stops calling would have kept the block open. So calls that begin during the wait also take a place in the backlog outside, and are not waited for.
 
+**Still open.** An independent check of this fix, run by a model, showed other work that a block never awaits: a thread's call, a task that waits for its step's turn, and one whose call has raised.
+No fix can cover the kind. At the block's end, a task that has yet to call looks like a background one, which may never call, so waiting would hang. Refusing its call would leave the half that was made.
+`test_a_block_serves_no_mixture_if_a_task_that_it_never_awaited_is_late` is an expected failure.
+
 **Cost.** The block lasts as long as its calls take to be issued.
 
 **Tests.** tests/commands/test_calls_at_a_blocks_end.py.

@@ -192,3 +192,27 @@ def test_a_global_object_may_hold_its_classs_default(run, default):
         engine.own.clear()
         assert s.call(look).get() == (True, engine.own)
     """)
+
+
+@pytest.mark.parametrize("holder", ["[Engine()]", "{0: Engine()}", "App()"])
+def test_so_may_one_that_is_deeper_in_a_global(run, holder):
+    run(f"""
+        class Engine:
+            __slots__, DEFAULT = ["own"], dict(top_k=5)
+            def __init__(self): self.own = self.DEFAULT
+        class App:
+            def __init__(self): self.engine = Engine()
+            def __getitem__(self, _): return self.engine
+        engines = {holder}
+        assert s.call(lambda: engines[0].own is Engine.DEFAULT).get()
+    """)
+
+
+def test_a_list_that_a_class_has_replaced_with_an_equal_one_is_not_joined_to_that(run):
+    run("""
+        class Engine: DEFAULTS = {"stop": ["end"]}
+        old = Engine.DEFAULTS["stop"]
+        s.send(Engine)
+        Engine.DEFAULTS["stop"] = ["end"]
+        assert s.call(lambda: old.append("mine") or Engine.DEFAULTS["stop"]).get() == ["end"]
+    """)

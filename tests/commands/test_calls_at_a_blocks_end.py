@@ -94,3 +94,18 @@ def test_a_task_that_never_stops_calling_neither_keeps_a_block_open_nor_loses_it
         log, has_ended = session.put([]), []
         count = asyncio.run(main())
         assert log.get() == list(range(count))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a task looks like a background one")
+def test_a_block_serves_no_mixture_if_a_task_that_it_never_awaited_is_late():
+    async def main():
+        async with session.aio.exclusive():
+            await session.on(0).aio.send(swap, model, [2])
+            late = asyncio.create_task(session.on(1).aio.send(swap, model, [2]))
+        answer = session.call(versions, model)
+        await late
+        return answer.get()
+
+    with oarlock.Session(2) as session:
+        model = session.put({"version": 1})
+        assert asyncio.run(main()) == [2, 2]

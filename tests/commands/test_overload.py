@@ -65,6 +65,20 @@ def test_a_hang_is_reported_while_requests_wait_for_a_result_that_is_behind_it(t
         assert session.ending.rank == 1
 
 
+def test_a_hang_is_reported_while_steps_are_withdrawn_with_their_inputs_for_each_rank():
+    with oarlock.Session(2, depth=1, stall_timeout_s=STALL_S, command_timeout_s=30) as session:
+        online = session.stream(depth=1)
+        session.send(block_forever, [1])
+        with rig.raises_within(rig.PROMISE_S, oarlock.WorkerStuck):
+            while True:
+                with session.deadline(0.1):
+                    parts = [session.on(rank).call(int) for rank in range(2)]
+                with online.step():
+                    _ = [online.on(rank).call(oarlock.allreduce, part) for rank, part in enumerate(parts)]
+                time.sleep(0.3)
+        assert session.ending.rank == 1
+
+
 def test_aio_calls_that_fill_the_line_do_not_keep_an_admitted_step_from_its_rest():
     async def main(session):
         between = asyncio.Event()

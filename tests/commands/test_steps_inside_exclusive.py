@@ -199,3 +199,30 @@ def test_a_swap_gets_in_among_endless_steps_that_each_wait_for_another_threads(m
             swapped.set()
             for each in clients:
                 each.result()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a race: both streams are let go at once")
+def test_a_swap_comes_right_after_a_step_that_has_waited_for_another_held_stream(monkeypatch):
+    def step(stream, *nested):
+        with stream.step():
+            stream.send(int)
+            events.append(stream)
+            if nested:
+                until(lambda: session._streams.exclusive.wanted_until_s)
+                pool.submit(step, *nested).result()
+
+    def swap():
+        until(lambda: len(events) == 2)
+        with session.exclusive():
+            events.append("swap")
+
+    monkeypatch.setattr(exclusive_and_busy, "_FIRST_HOLD_S", 0.2)
+    events = []
+    with oarlock.Session(1) as session, ThreadPoolExecutor(4) as pool:
+        decode, text = session.stream(), session.stream()
+        others = pool.submit(swap), pool.submit(step, decode, text)
+        step(session, decode)
+        step(session)
+        for each in others:
+            each.result()
+    assert events[-2:] == ["swap", session]

@@ -7,6 +7,7 @@ go of them. A call that needs one of those others is refused.
 
 from __future__ import annotations
 
+import gc
 import itertools
 import sys
 from collections.abc import Iterable, Iterator
@@ -38,8 +39,10 @@ def reached_from(value: Any) -> dict[int, Any]:
     return cached.objects_in(value, lambda each: type(each) is not FunctionType and is_mutable(each))
 
 
-def containers_in(roots: Iterable[Any], max_items: int = sys.maxsize) -> Iterator[Any]:
-    """Nearest first, through containers and tuples."""
+def containers_in(
+    roots: Iterable[Any], max_items: int = sys.maxsize, modules: tuple[str, ...] = ()
+) -> Iterator[Any]:
+    """Nearest first, through containers, tuples, and instances of the classes of `modules`."""
     remaining, seen = [list(roots)], set()
     for items in remaining:
         for each in items:
@@ -48,9 +51,16 @@ def containers_in(roots: Iterable[Any], max_items: int = sys.maxsize) -> Iterato
                 if not issubclass(kind, tuple):
                     yield each
                 inner = dict.values(each) if issubclass(kind, dict) else each if kind in (list, tuple) else ()
-                if len(inner) <= max_items:
-                    max_items -= len(inner)
-                    remaining.append(list(inner))
+            elif (
+                modules and kind.__module__ in modules and not issubclass(kind, type) and id(each) not in seen
+            ):
+                seen.add(id(each))
+                inner = gc.get_referents(each)
+            else:
+                continue
+            if len(inner) <= max_items:
+                max_items -= len(inner)
+                remaining.append(list(inner))
 
 
 def variables_of(function: FunctionType) -> Iterator[tuple[str, Any]]:
@@ -60,7 +70,7 @@ def variables_of(function: FunctionType) -> Iterator[tuple[str, Any]]:
 
 
 def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
-    """The ids of the containers in the variables around a class, and in those that are its instances."""
+    """The ids of the containers in the variables around a class."""
     modules = [
         getattr(sys.modules.get(cls.__module__), "__dict__", {}),
         *(each.__globals__ for each in methods),
@@ -69,12 +79,9 @@ def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
     roots += [default for each in methods for default in (each.__defaults__, each.__kwdefaults__)]
     for module in {id(each): each for each in modules}.values():
         roots += [value for name, value in module.copy().items() if name != "__builtins__"]
-    roots += [
-        object.__getattribute__(each, "__dict__")
-        for each in roots
-        if type.__subclasscheck__(cls, type(each)) and cls.__dictoffset__
-    ]
-    return set(map(id, containers_in(roots, _MAX_SEARCHED)))
+    # Two searches, so that a script's objects cannot use up the one that looks only at containers.
+    ways = (), (cls.__module__, "types")
+    return {id(each) for way in ways for each in containers_in(roots, _MAX_SEARCHED, way)}
 
 
 def is_cheap_to_keep(container: Any) -> bool:
@@ -114,11 +121,18 @@ def find(
     found = {}
     for name, value in itertools.chain(of_methods, *map(variables_of, code)):
         for each in reached_from(value).values():
-            if places := list({place: None for table in tables for place in table.get(id(each), ())}):
+            listed = {place: None for table in tables for place in table.get(id(each), ())}
+            if places := [place for place in listed if _still_holds(place, each)]:
                 if any(place.number is None for place in places):
                     raise refusal(name, each, places)
                 found[id(each)] = name, each, places
     return StandIns(found, classes) if found else None
+
+
+def _still_holds(place: Place, container: Any) -> bool:
+    """Replacing it with an equal one is no change to the class, and so leaves its table as it was."""
+    value = getattr(registry.by_uid[place.uid].existing(), "__dict__", {}).get(place.attribute)
+    return any(each is container for each in containers_in([value]))
 
 
 def refusal(variable: str, value: Any, places: list[Place]) -> TypeError:

@@ -22,6 +22,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Self, get_args
 
 from oarlock._compat.finalizers import can_catch
+from oarlock._compat.transformers_outputs import register_unpickled_models
 from oarlock._controller import environment, trace, worker_exits
 from oarlock._controller.commands.api import SessionCommands
 from oarlock._controller.commands.api import Workers as Workers
@@ -114,6 +115,7 @@ class Session(SessionCommands):
         py_modules: Collection[PyModule] | None = None,
         depth: int | None = None,
     ) -> None:
+        register_unpickled_models()
         if not 1 <= (workers := operator.index(workers)) <= MAX_WORKERS:
             raise ValueError(f"workers must be from 1 to {MAX_WORKERS}, not {workers}")
         if transport not in get_args(Transport):

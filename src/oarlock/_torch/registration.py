@@ -30,7 +30,7 @@ from oarlock._compat.torch_distributed import (
 from oarlock._compat.torch_schedules import SCHEDULES_MODULE, forget_failed_steps
 from oarlock._compat.torch_sharding import SHARDING_MODULE, note_backward_threads
 from oarlock._compat.torch_tensors import LAZY_RESULTS_MODULE, complete_before_pickling
-from oarlock._compat.transformers_outputs import CAPTURING_MODULE, register_unpickled_models
+from oarlock._compat.transformers_outputs import register_unpickled_models
 from oarlock._health.worker_store import WorkerStore
 from oarlock._store.client import Store
 from oarlock._torch.group_streams import GroupStreams
@@ -47,7 +47,7 @@ def install() -> None:
     when_imported(_register, C10D_MODULE)
     when_imported(lambda saver: reroute_background_saves(saver, _route_for_save), SAVER_MODULE)
     when_imported(forget_failed_steps, SCHEDULES_MODULE)
-    when_imported(register_unpickled_models, CAPTURING_MODULE)
+    register_unpickled_models()
     when_imported(note_backward_threads, SHARDING_MODULE)
     when_imported(complete_before_pickling, LAZY_RESULTS_MODULE)
     when_imported(lambda tracer: guard_copied_globals(note_tied, tracer), TRACER_MODULE)

@@ -170,8 +170,10 @@ class _Command(Entry):
             self.gate.pushes.note_withdrawn(self.staged.bytes_by_rank)
         if self.unit and not (self.unit.is_step or self.only_reads):
             self.gate.revoke_for(self)
-        if self.unit and len(self.unit.ranks) > 1 and not self.unit.lost_input:
-            self.gate.admission.lines.holding_up(self.line).withdrawn_at_s[self.unit.ranks] = time.monotonic()
+        if self.unit and len(self.unit.ranks) > 1:
+            lost = [each.line for each in self.inputs if each.reason]
+            for line in lost if self.unit.lost_input else [self.line]:
+                self.gate.admission.lines.holding_up(line).withdrawn_at_s[self.unit.ranks] = time.monotonic()
         self.issue = self.remainder or bool
         return bool(self.remainder)
 
