@@ -9,6 +9,7 @@
 **Fix.** An error that has reached a coroutine on the update's loop can only be caught, or end a task. So it was caught if that loop has dropped no error at all: every failed task or future was awaited, no callback raised, and no task was cancelled while it handled an error.
 
 **A fix that failed.** It looked only for a task that had ended with this error. A cancellation in a `finally` replaced the error, and half an update served.
+An independent check of the new rule, run by a model, found two more ways to that: a bare `asyncio.Task`, and a task that swallows such a cancellation. So the loop now looks at every task before each of its steps.
 
 **Checked** with 900 random nestings of tasks, groups, gathers, threads and context managers, on Python 3.11, 3.12 and 3.13. Each update succeeded exactly when it had caught the error.
 

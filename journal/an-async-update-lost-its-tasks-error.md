@@ -11,6 +11,7 @@
 A further check found three gaps, now closed: an error inside a group, one of a blocking call in `to_thread`, and a call inside an asynchronous generator. A coroutine that an `async fn` returns is now run too.
 That made `update` raise the `CancelledError` of a timeout, or of a gather that was left. A cancellation no longer counts as an error.
 A `gather` that `fn` returned was still cancelled, and a list of coroutines or a generator never ran, with no error. The first is now awaited, and the others raise `TypeError`.
+An independent check, run by a model, found that this skipped a task which had already failed, and that nobody saw a `gather`'s own unread error. Both now fail the update.
 
 **What was not done.** Failing for every task that is left would break an `fn` that starts a progress report, and waiting for them would hang it. So a task that is left anywhere else is cancelled, as Python documents.
 

@@ -190,6 +190,22 @@ async def cancel_a_tasks_cleanup(model):
             await task
 
 
+async def swallow_a_cleanups_cancellation(model):
+    async def work():
+        try:
+            await translate_async(model)
+        finally:
+            asyncio.current_task().cancel()
+            await asyncio.sleep(0)
+
+    with contextlib.suppress(asyncio.CancelledError):
+        await work()
+
+
+async def fail_in_a_bare_task(model):
+    await asyncio.gather(asyncio.Task(translate_async(model)), return_exceptions=True)
+
+
 async def give_up_in_a_task(model):
     async def work():
         with contextlib.suppress(oarlock.CommandError):
@@ -267,6 +283,8 @@ def test_an_error_that_fn_catches_fails_neither_the_update_nor_a_later_session(f
         drop_a_group,
         cancel_a_failing_task,
         cancel_a_tasks_cleanup,
+        swallow_a_cleanups_cancellation,
+        fail_in_a_bare_task,
         give_up_in_a_task,
         fail_in_another_loop,
         catch_after_a_block,
@@ -317,6 +335,16 @@ async def drop_a_failed_load(model):
     await asyncio.wait([asyncio.create_task(model.session.aio.load_checkpoint("absent.safetensors"))])
 
 
+async def keep_a_failed_gather(model):
+    model.loads = asyncio.gather(model.session.aio.load_checkpoint("absent.safetensors"))
+    await asyncio.wait([model.loads])
+
+
+async def return_a_failed_task(model):
+    await asyncio.wait([task := asyncio.create_task(asyncio.to_thread(open, "absent"))])
+    return task
+
+
 async def drop_a_groups_failed_thread(model):
     async def load_all():
         async with asyncio.TaskGroup() as group:
@@ -345,6 +373,8 @@ async def leave_a_push(model):
         (drop_a_failed_task, "ZeroDivisionError"),
         (keep_a_failed_future, "ZeroDivisionError"),
         (drop_a_failed_load, "absent"),
+        (keep_a_failed_gather, "absent"),
+        (return_a_failed_task, "absent"),
         (drop_a_groups_failed_thread, "absent"),
         (leave_a_generators_push, "await that task"),
         (drop_a_timeout, None),

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 _WAKE_NOBODY = "_call_check_cancel", "_discard_awaited_by"
+_SUSPENDED = "coroutine", "generator", "async_generator"
 _SETTLES_A_COPY = "_chain_future.<locals>._call_set_state"
 
 
@@ -75,6 +76,28 @@ def peek_at_error(future: Any) -> BaseException | None:
         return next((each for each in gc.get_referents(future) if isinstance(each, BaseException)), None)
     error: BaseException | None = future._exception
     return error
+
+
+def is_cancelled_over_an_error(task: Any) -> bool:
+    """Whether its next step raises `CancelledError` in coroutines that hold an error, as in a `finally`."""
+    awaited = task._fut_waiter
+    ending = awaited and awaited.done() and (awaited.cancelled() or peek_at_error(awaited))
+    if not task._must_cancel and (not ending or isinstance(ending, Exception)):
+        return False
+    suspended = [task.get_coro()]
+    for each in suspended:
+        held = gc.get_referents(each)
+        if any(issubclass(type(value), Exception) for value in held):
+            return True
+        suspended += [
+            value for value in held if type(value).__name__.startswith(_SUSPENDED) and value not in suspended
+        ]
+    return False
+
+
+def future_behind(callback: Any) -> Any:
+    """The task that a loop's callback runs, or the future that it settles, such as a `gather`. Else None."""
+    return _woken_by(callback, 0) or None
 
 
 def outermost_frame(task: Any) -> types.FrameType | None:

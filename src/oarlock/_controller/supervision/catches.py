@@ -32,9 +32,13 @@ def _is_a_carriers(frame: FrameType) -> bool:
 
 
 def _last_stack(error: BaseException) -> list[FrameType]:
-    """The last frame that it reached, and that one's callers."""
-    last = error.__traceback__
-    return [frame for frame, _ in traceback.walk_stack(last.tb_frame)] if last else []
+    """The last frame that it reached, and its callers up to a coroutine. Only some Pythons keep the rest."""
+    last, stack = error.__traceback__, []
+    for frame, _ in traceback.walk_stack(last.tb_frame) if last else ():
+        stack.append(frame)
+        if frame.f_code.co_flags & _SUSPENDS:
+            break
+    return stack
 
 
 def _catchers_stack(error: BaseException) -> list[FrameType]:

@@ -13,7 +13,14 @@ from functools import partial
 from types import FrameType
 from typing import Any
 
-from oarlock._compat.asyncio_futures import has_unread_error, outermost_frame, peek_at_error, waiting_frames
+from oarlock._compat.asyncio_futures import (
+    future_behind,
+    has_unread_error,
+    is_cancelled_over_an_error,
+    outermost_frame,
+    peek_at_error,
+    waiting_frames,
+)
 from oarlock._controller.commands.aio import AsyncWorkers
 from oarlock._controller.supervision.catches import Catches, with_causes
 from oarlock.errors import OarlockError
@@ -38,20 +45,43 @@ class _Loop(asyncio.SelectorEventLoop):
         super().__init__()
 
     def create_future(self) -> asyncio.Future[Any]:
-        self._futures.add(future := super().create_future())
-        future.add_done_callback(self._note_outcome)
+        self._watch(future := super().create_future())
         return future
 
     def create_task(self, *arguments: Any, **options: Any) -> asyncio.Task[Any]:
-        self._futures.add(task := super().create_task(*arguments, **options))
-        task.add_done_callback(self._note_cancellation)
-        if sys._getframe(1).f_globals is not vars(asyncio.taskgroups):  # A group raises its tasks' errors.
-            task.add_done_callback(partial(self._note_outcome, frame=outermost_frame(task)))
+        is_in_a_group = sys._getframe(1).f_globals is vars(asyncio.taskgroups)
+        self._watch(task := super().create_task(*arguments, **options), is_in_a_group=is_in_a_group)
         return task
 
-    def _note_outcome(self, future: asyncio.Future[Any], frame: FrameType | None = None) -> None:
-        if not future.cancelled() and (error := peek_at_error(future)):
+    def call_soon(self, callback: Any, *arguments: Any, context: Any = None) -> asyncio.Handle:  # type: ignore[override]
+        """Every task's steps come here, however it was made."""
+        return super().call_soon(self._call, callback, *arguments, context=context)
+
+    def _call(self, callback: Any, *arguments: Any) -> None:
+        if (future := future_behind(callback)) and future.get_loop() is self:
+            self._watch(future)
+            if isinstance(future, asyncio.Task) and is_cancelled_over_an_error(future):
+                self._catches.note_dropped()
+        callback(*arguments)
+
+    def _watch(self, future: asyncio.Future[Any], *, is_in_a_group: bool = False) -> None:
+        if future in self._futures:
+            return
+        self._futures.add(future)
+        frame = None
+        if isinstance(future, asyncio.Task):
+            future.add_done_callback(self._note_cancellation)
+            frame = None if future.done() else outermost_frame(future)
+        if not is_in_a_group:  # A group raises its tasks' errors.
+            future.add_done_callback(partial(self._note_outcome, frame))
+
+    def _note_outcome(self, frame: FrameType | None, future: asyncio.Future[Any]) -> None:
+        if (error := peek_at_error(future)) and not isinstance(error, asyncio.CancelledError):
             self._catches.note_held(error, frame)
+            if (
+                isinstance(future, asyncio.Task) and not frame
+            ):  # An eager one. Nothing will show who awaits it.
+                self._catches.note_dropped()
 
     def _note_cancellation(self, task: asyncio.Task[Any]) -> None:
         """One that comes in a `finally` takes the place of the task's error."""
@@ -73,7 +103,7 @@ class _Loop(asyncio.SelectorEventLoop):
 
 
 async def _finish(work: Any) -> object:
-    while inspect.iscoroutine(work) or (asyncio.isfuture(work) and not work.done()):
+    while inspect.iscoroutine(work) or (asyncio.isfuture(work) and not work.cancelled()):
         work = await work
     return work
 
