@@ -49,3 +49,16 @@ def test_an_update_may_wait_for_its_own_job_while_it_keeps_a_request_of_that_poo
         request = pool.submit(lambda: has_begun.wait(60) and model.answer())
         supervisor.update(lambda _: pool.submit(contextvars.copy_context().run, load_slowly, model).result())
         assert request.result() == 1
+
+
+def test_an_update_may_wait_for_the_first_of_a_request_and_something_else(monkeypatch):
+    def fn(model):
+        futures = pool.submit(model.answer), concurrent.futures.Future()
+        threading.Timer(0.5, futures[1].set_result, [None]).start()
+        concurrent.futures.wait(futures, return_when=concurrent.futures.FIRST_COMPLETED)
+
+    monkeypatch.setattr("oarlock._controller.supervision.updater._DEADLOCK_S", 0)
+    with ThreadPoolExecutor(1) as pool, oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.current()
+        supervisor.update(fn)
+        pool.shutdown()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 import traceback
 from collections.abc import Iterator, Mapping
-from concurrent.futures import Future
+from concurrent.futures import FIRST_COMPLETED, Future
 from types import FrameType
 from typing import Any
 
@@ -20,7 +20,8 @@ def _locals(innermost: FrameType, module: str, name: str, *functions: str) -> It
 
 def waits_only_for(waiter: FrameType, others: Mapping[int, FrameType]) -> bool:
     """Whether it joins one of them, or all running jobs that it awaits are theirs. Frames are innermost."""
-    if not waits_for_a_thread(waiter):
+    needs_only_one = FIRST_COMPLETED in _locals(waiter, "concurrent.futures._base", "return_when", "wait")
+    if needs_only_one or not waits_for_a_thread(waiter):
         return False
     joined = _locals(waiter, "threading", "self", "join")
     if any(isinstance(each, threading.Thread) and each.ident in others for each in joined):
