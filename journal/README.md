@@ -807,6 +807,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [What the fixes of 0.8.0 cost](what-the-fixes-of-0.8-cost.md) | Nothing measurable for `serve`, and more for steps, messages and many views. |
 | [A queued dependent's failure refuses another stream](a-queued-dependent-refuses-another-stream.md) | Each error that is got has a number, which orders it with failures on every stream. |
 | [The fault runs sent a plain message after a raise](the-fault-runs-sent-a-plain-message-after-a-raise.md) | The refusal was right, so that load now uses `step()`. |
+| [A refusal or a failure that reaches only part of a group](a-refusal-that-reaches-part-of-a-group.md) | Open: a collective cannot be called off. |
 | [A swap inside a step deadlocked two streams](a-swap-inside-a-step-deadlocked-two-streams.md) | The step's rest needs nothing that waits behind its barrier. |
 | [Older bugs of commands that stay open](older-bugs-of-commands-that-stay.md) | Why six were left. |
 | [Opening the first depth failed other threads' calls](a-first-depth-failed-other-threads-calls.md) | Streams got their lines one at a time. |

@@ -9,7 +9,7 @@
 **Fix.** A fetch is a rank's own work too, and [arriving bytes](a-slow-command-was-no-progress.md) are now progress, so such a rank needs no sparing.
 
 **Undone.** A rank with nothing of its own in the queue was made to owe the passing of each command, which reported the `__del__`. An independent check of that fix, run by a model,
-showed that it ended a slow finalizer inside `session.busy`. A free is issued later, by any thread, so no block covers it, and a library's `__del__` cannot call `oarlock.busy`. That hang stays open.
+showed that it ended a slow finalizer inside `session.busy`. A free is issued later, by any thread, so no block covers it, and a library's `__del__` cannot call `oarlock.busy`. That hang stays open: `test_a_rank_that_hangs_in_a_finalizer_is_stuck_once_the_queue_behind_it_is_full`.
 
 **Tests.** `test_a_rank_that_hangs_outside_a_call_is_stuck_once_the_queue_behind_it_is_full`, and the next two, in tests/health/test_needed_work.py.
 

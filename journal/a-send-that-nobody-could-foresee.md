@@ -15,4 +15,5 @@ For those 11 s every process does the same in both, and no member has hung. So a
 But it ends every stage that waits in a lasting loop while its sender is given other commands, which the manual allows. `test_a_ranks_own_work_among_them_is_progress` and
 `test_a_send_may_wait_behind_another_ranks_full_queue` are such programs. `command_timeout_s` still bounds the wait.
 
-**Tests.** Two expected failures in tests/health/test_open_detection.py, and one in test_others_commands.py.
+**Tests.** Three expected failures: `test_the_senders_own_fetches_hide_no_recv_that_will_never_be_answered`, `test_commands_that_keep_the_queue_full_hide_no_recv_that_will_never_be_answered`
+and `test_traffic_for_a_third_rank_may_come_between_a_recv_and_its_send`.

@@ -17,7 +17,8 @@ That check found a second: each wait walked all of a worker's failures, so a bac
 It also found that an order through a third stream did not count. A stream now follows whatever the awaited command had followed, and nothing later (`test_a_sum_that_is_ordered_after_a_failed_swap_through_a_third_stream_mixes_nothing`).
 
 **What stays open.** A command with no such order can still run over the mixture. If it was issued while the swap ran, it could mix versions even if the swap succeeded.
-If it was issued earlier, it makes the same calls as a long job beside a request that failed and was handled, and no word that the error was got could reach it. So refusing it would fail that job for every such request.
+If it was issued earlier, it makes the same calls as a long job beside a request that failed and was handled, and no word that the error was got could reach it. So refusing it would fail that job for every such request (`test_another_streams_job_outlives_a_bad_request_that_was_handled_while_it_waited`).
+Word that skipped the queue would not do either, since the job may reach its sum before anybody could have got the error.
 A wait of only some workers orders nothing here either: the others would lack the entry, and an error on all would look like half a swap.
 
 **Tests.** `test_a_sum_that_another_stream_got_before_the_controller_heard_of_a_failed_swap_mixes_nothing` and the one after it. `test_a_sum_that_was_queued_on_another_stream_before_a_failed_swap_mixes_nothing` is an expected failure.

@@ -17,3 +17,6 @@ Comparing the workers' memory would not separate the first two, whose twins writ
 **A fix that failed.** For the last case, a rule can delay the twin and need not refuse it. In a prototype, a plain call waited for its stream's half-issued steps, as a change to a class does: for 2 s, after which the rest of the step was refused.
 The swap was then refused in time. But with a probe every 0.2 s, three of three steps that lasted 3 s were refused, so no retry could succeed. An `aio` probe cannot wait, since the step's next call queues behind it: one every 20 ms had 35 of 200 short steps refused.
 Without the prototype, and on 0.7.0, none was. Waiting with no limit hangs a step that awaits such a call, and letting it through after the wait permits the mixture again. Nor would any of these cover other streams.
+
+**Nor would deferring it do,** which was weighed on paper. The call could return at once, and its command be numbered when the step ends. But a step may wait for a thread that gets such a call's result, as the twin does.
+The command must then run between the stages, or one of the two must be refused, or both hang. The first mixes a swap whose result is got, and the others break the probe. A hang would not even be reported, since no worker would be waiting.

@@ -1,10 +1,10 @@
-"""Correct programs that issue the commands of an open wrong answer. A fix for that must not refuse them."""
+"""Programs that issue the commands of an open bug, and need today's outcome. Its fix must keep that."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import oarlock
 from tests.collectives.test_pipelines_and_swaps import pass_value
-from tests.collectives.test_unseen_errors import fail_on, quiet, see
+from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see
 from tests.support.steps import InSteps
 
 
@@ -44,3 +44,26 @@ def test_another_thread_may_probe_the_workers_in_the_middle_of_a_step():
             session.on(0).send(count, served, 1)
             assert prober.submit(lambda: session.call(len, served).get()).result() == 1
             assert session.on(1).call(count, served, 1).get() is None
+
+
+def add_up_tokens(served):
+    return oarlock.allreduce(served["tokens"]).item()
+
+
+def test_another_streams_job_outlives_a_bad_request_that_was_handled_while_it_waited(gate):
+    with quiet(2) as session:
+        served, stream = session.put({"tokens": 1}), session.stream()
+        stream.send(gate.wait)
+        summed = stream.call(add_up_tokens, served).fetch()
+        see(session.call(count, served, 99, [1]))
+        gate.open()
+        assert summed.result() == 101
+
+
+def test_no_retry_sums_caches_that_a_departed_clients_request_has_left_unlike():
+    with quiet(2) as session:
+        cache = session.put({"tokens": 1})
+        InSteps(session).send(lambda cache: (pass_value(), count(cache, 99, [1])), cache)
+        for _ in range(3):
+            session.recover()
+            refused(InSteps(session).call(add_up_tokens, cache))
