@@ -334,7 +334,7 @@ class PointToPoint:
         """It has failed, and no earlier call is to come. The next may reuse the arrays of its transfers."""
         with self._matching.lock:
             self._revocation.fail(command)
-            self._ended_in = command
+            self._ended_in = max(self._ended_in, command)
             self._matching.drop_stale(self._next_command())
             self._matching.refuse_hopeless()
         self._tender.wake()

@@ -94,6 +94,20 @@ def is_programs_call(kind: int, detail: int) -> bool:
     return kind <= CALL and not detail & (PUT | READS)
 
 
+def unwrap(kind: int, payload: bytes | bytearray | memoryview, size: int) -> tuple[int, memoryview]:
+    """The command that is inside any wrappings, in a session of that size."""
+    rest, block_bytes = memoryview(payload), BLOCK_PREFIX.size
+    prefixes = {
+        SUBSET: (size + 7) // 8 + 1,
+        BUSY: BUSY_PREFIX.size,
+        IN_BLOCK: block_bytes,
+        IN_STEP: block_bytes,
+    }
+    while size_bytes := prefixes.get(kind):
+        kind, rest = rest[size_bytes - 1], rest[size_bytes:]
+    return kind, rest
+
+
 def key_of(stream: int, command: int) -> int:
     return stream << _NUMBER_BITS | command
 

@@ -9,31 +9,15 @@ from oarlock._collectives.context import this_worker
 from oarlock._collectives.recovery import REVOKE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Frame
-from oarlock._protocol.commands import (
-    BUSY,
-    BUSY_PREFIX,
-    CALL,
-    DEFINE,
-    IN_BLOCK,
-    IN_STEP,
-    SCATTER,
-    SEND,
-    SUBSET,
-)
+from oarlock._protocol.commands import CALL, PUT, SEND, unwrap
 from oarlock.errors import WorkerStuck
-
-_USERS = SEND, CALL, SCATTER, DEFINE, IN_BLOCK, IN_STEP
 
 
 def _next_call(frames: list[Frame], receive: Callable[[], list[Frame]], size: int) -> Frame | None:
+    """Definitions, values and fetches move no messages."""
     frames[:0] = reversed(receive())
-    prefix_bytes = {SUBSET: (size + 7) // 8 + 1, BUSY: BUSY_PREFIX.size}
     for frame in reversed(frames):
-        kind, at = frame[0], 0
-        while kind in prefix_bytes:
-            at += prefix_bytes[kind]
-            kind = frame[3][at - 1]
-        if kind in _USERS:
+        if unwrap(frame[0], frame[3], size)[0] <= CALL and not frame[1] & PUT:
             return frame
     return None
 
@@ -51,7 +35,7 @@ def wait_for(
     `command_timeout_s`, whatever progress it makes. A backlog may, since it has an end.
 
     The wait may lie between a broken step and its revocation, while the awaited commands wait for a peer that
-    only the revocation frees. So one that comes next takes effect meanwhile.
+    only the revocation frees. So one that precedes any call takes effect meanwhile.
     """
     index, limit_s = health.rank - health.table.node.first, health.spec.command_timeout_s
     awaited = [(stream, last, health.table.done(index, stream)) for stream, last in commands]

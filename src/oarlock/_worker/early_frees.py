@@ -38,13 +38,7 @@ class EarlyFrees:
     def __init__(
         self, receive: Callable[[], list[Any]], free: Callable[[list[Any]], None], first_key: int, size: int
     ) -> None:
-        self._receive, self._free, self._first_key = receive, free, first_key
-        self._prefix_bytes = {
-            commands.IN_STEP: commands.BLOCK_PREFIX.size,
-            commands.IN_BLOCK: commands.BLOCK_PREFIX.size,
-            commands.SUBSET: (size + 7) // 8 + 1,
-            commands.BUSY: commands.BUSY_PREFIX.size,
-        }
+        self._receive, self._free, self._first_key, self._size = receive, free, first_key, size
         self._looked_in = self._arrived = self._searched = self._read = 0
         """The last commands that had run and arrived at a look, were searched for frees, and were read."""
         self._excess = 0
@@ -108,8 +102,7 @@ class EarlyFrees:
                 )  # It holds at any moment, and until then each collective lists those misses.
 
     def _keys_in(self, kind: int, detail: int, payload: memoryview) -> Iterable[int]:
-        while size_bytes := self._prefix_bytes.get(kind):
-            kind, payload = payload[size_bytes - 1], payload[size_bytes:]
+        kind, payload = commands.unwrap(kind, payload, self._size)
         if kind == FETCH:
             return [self._first_key + marshal.loads(payload)[1]]
         if kind in (SEND, CALL) and detail & (2 * STAGED - 1) == POSITIONAL:
