@@ -217,7 +217,8 @@ class Traffic:
         job.update(length=int(2 ** rng.uniform(0, 15)), salt=rng.getrandbits(31))
         with self.recorder.call("exchange", tag=tag, job=job):
             # After a command has raised, only a step's messages are allowed without `recover`.
-            with client.stream.step() if self._has_raise else contextlib.nullcontext():
+            needs_step = self._has_raise and job["verb"] == "pipeline"
+            with client.stream.step() if needs_step else contextlib.nullcontext():
                 ref = client.stream.call(worker.exchange, tag, job)
             ref.get()
 

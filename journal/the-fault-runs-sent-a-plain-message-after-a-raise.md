@@ -6,6 +6,7 @@
 
 **Cause.** The load, and not the runtime. After any failure on a worker, its messages outside `step()` are refused until `recover()`. The load had not taken that upgrade step of 0.8.0.
 
-**Fix.** In runs that plan a raise, each exchange is a step. Other runs keep their plain messages, and the checker is as it was.
+**Fix.** In runs that plan a raise, each pipeline is a step. Other runs keep their plain messages, and the checker is as it was.
+The first version also put the collectives of those exchanges in steps. Two independent checks, run by models, called that weaker.
 
 **Test.** `test_the_loads_pipelines_are_of_a_kind_that_may_follow_a_planned_raise`.

@@ -312,6 +312,18 @@ def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing(order):
         session.call(Model.step, model).get()
 
 
+def test_a_sum_that_follows_the_news_of_such_a_request_is_refused_only_until_its_error_is_got():
+    with open_session(3, "auto") as session:
+        model, stream = serving(session), session.stream()
+        refs = [session.on(rank).call(slice, Weights(100, 1, [1])) for rank in range(3)]
+        until(lambda: session._generation.results.failures.by_key)
+        with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
+            stream.call(Model.step, model).get()
+        with pytest.raises(oarlock.CommandError):
+            refs[1].get()
+        assert [each.call(Model.step, model).get() for each in (stream, session)] == [3, 3]
+
+
 def test_a_request_that_one_replica_cannot_load_ends_nothing(gate):
     """Its commands are those of a swap with a value for each rank, so a sum needs its error to be seen."""
     with open_session(3, "auto", on_error=lambda _: None) as session:
