@@ -6,7 +6,12 @@
 
 **Cause.** Only the controller named markers, and it never had this one. Each worker's import makes its own.
 
-**Fix.** A worker names those that [its modules make](a-search-that-was-cut-short-named-a-marker.md) as constants, and the restoring worker looks them up.
+**Fix.** A worker names those that [its modules make](a-search-that-was-cut-short-named-a-marker.md), and the restoring worker looks them up.
+An independent check of the first fix, run by a model, found that it named only plain constants. It missed `cast(Any, object())`, a table's item, and a name that an enum also used.
+Workers and the controller now share one search and its refusals. It covers the program's own modules whose text has `object()`, and any module with a variable that holds the marker.
+
+**Open.** Installed packages' containers are not searched: every save with a marker of its own would have to walk all that they hold, or be refused.
+`test_new_workers_get_a_marker_from_an_installed_packages_table` is expected to fail.
 
 **Cost.** A save of a value with markers holds up its stream for a look at all modules and classes, about 30 ms with torch. Its handle has a name for each rank's marker.
 

@@ -82,7 +82,33 @@ def test_hanging_up_on_a_stalled_holder_does_not_pass_for_the_programs_end(agent
     assert not ask(claim).released  # A death would have released its stand-in.
 
 
-def test_a_supervisor_that_dies_with_answers_unread_is_seen_to_end(agents):
+def released_on(host, save_id):
+    client, answers = holds_client(), queue.SimpleQueue()
+    client.soon(lambda: client.hosts.ask(host, load_secret(), Look(save_id), answers.put))
+    return answers.get(timeout=PATIENCE_S).released
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no holder has a connection to see it end")
+def test_a_supervisor_that_dies_before_it_has_followed_a_move_is_seen_to_end(agents):
+    program = """
+        import sys, time, oarlock
+        from tests.saved.values import save
+        with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:]) as supervisor:
+            saved = save(supervisor.current(), 1, copies=1)
+            supervisor.update(lambda session: session.restore(saved))
+            print(saved._terms.id, *saved.hosts, flush=True)
+            time.sleep(600)
+    """
+    with python(program, *(hosts := agents.add(2))) as controller:
+        save_id, holder = controller.line().split()
+        controller.process.send_signal(signal.SIGSTOP)
+        agents.stop(holder, signal.SIGTERM)
+        controller.process.kill()
+    until(lambda: released_on(*{*hosts} - {holder}, save_id), 2)
+
+
+@pytest.mark.parametrize("helper", ["none", "forked"])
+def test_a_supervisor_that_dies_with_answers_unread_is_seen_to_end(agents, helper):
     program = """
         import gc, os, select, sys, threading, oarlock
         from oarlock._controller.saved.client import holds_client
@@ -90,6 +116,11 @@ def test_a_supervisor_that_dies_with_answers_unread_is_seen_to_end(agents):
         from tests.saved.values import save
 
         def die():
+            if sys.argv[2] == "forked" and not os.fork():
+                os.closerange(0, 3)
+                while os.path.exists(f"/proc/{sys.argv[3]}"):  # It lasts as long as the agent.
+                    select.select([], [], [], 0.05)
+                os._exit(0)
             for caller in holds_client().hosts._callers.values():
                 caller._connection.post(PING)
                 select.select([caller._connection.channel.stream.read_fd], [], [], 10)
@@ -99,21 +130,16 @@ def test_a_supervisor_that_dies_with_answers_unread_is_seen_to_end(agents):
             callers = [each for each in gc.get_objects() if type(each).__name__ == "Caller"]
             holds_client().loop.after(0.1, die_once_all_is_answered if any(e._open for e in callers) else die)
 
-        with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:]) as supervisor:
+        with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:2]) as supervisor:
             saved = save(supervisor.current(), 1)
             supervisor.update(lambda session: session.restore(saved))
             print(saved._terms.id, flush=True)
             holds_client().soon(die_once_all_is_answered)
             threading.Event().wait()
     """
-
-    def released():
-        client.soon(lambda: client.hosts.ask(*hosts, load_secret(), look, answers.put))
-        return answers.get(timeout=PATIENCE_S).released
-
-    client, answers = holds_client(), queue.SimpleQueue()
-    look = Look(run(program, *(hosts := agents.add(1))).strip())
-    until(released, 15)
+    (host,) = agents.add(1)
+    save_id = run(program, host, helper, str(agents.processes[host].pid)).strip()
+    until(lambda: released_on(host, save_id), 15)
 
 
 def test_a_save_that_fails_after_a_host_has_confirmed_it_keeps_nothing(agents, monkeypatch):

@@ -1,8 +1,10 @@
 """A bare `object()` that a script keeps is saved under a name that lasts, or the save is refused."""
 
+import sys
 import threading
 import time
 import types
+import typing
 
 import pytest
 
@@ -12,7 +14,7 @@ from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.contents import Contents
 from tests.support.sessions import run
 
-PADDING = object()
+PADDING, CAST, ENDS, KEYS = object(), typing.cast(int, object()), {"a": object()}, {object()}
 START = """
 import functools, pickle, sys, oarlock
 from types import SimpleNamespace as Holder
@@ -142,16 +144,36 @@ def test_a_renewal_passes_saves_that_wait_for_their_searches(local, monkeypatch)
     assert all(each.result(60).release() for each in futures) and answered[80]
 
 
-def with_padding():
-    return [1, PADDING, object()]
+def own_markers():
+    return [PADDING, CAST, ENDS["a"], object()]
 
 
-def find_padding(value):
-    return [each is PADDING for each in value]
+def find_own(value):
+    return [old is new for old, new in zip(value, own_markers(), strict=True)]
+
+
+def own_keys():
+    return KEYS
 
 
 def test_new_workers_get_their_own_modules_marker():
     with oarlock.Session(2) as session:
-        saved = session.save(session.call(with_padding)).result(60)
+        saved = session.save(session.call(own_markers)).result(60)
+        with pytest.raises(TypeError, match=r"test_markers\.KEYS"):
+            session.save(session.call(own_keys)).result(60)
         with session.restart() as session:
-            assert session.call(find_padding, session.restore(saved)).gather() == [[False, True, False]] * 2
+            assert session.call(find_own, session.restore(saved)).gather() == [[True, True, True, False]] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="installed packages are not searched")
+def test_new_workers_get_a_marker_from_an_installed_packages_table(tmp_path):
+    def end():
+        sys.path.append(str(folder))
+        return __import__("installed").ENDS["a"]
+
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "installed.py").write_text("ENDS = {'a': object()}")
+    with oarlock.Session(1) as session:
+        saved = session.save(session.call(end)).result(60)
+        with session.restart() as session:
+            assert session.call(lambda value: value is end(), session.restore(saved)).get()

@@ -65,3 +65,11 @@ def test_an_updates_value_is_kept_alive_on_a_host_that_was_listed_later(tmp_path
             os.kill(fleet.pids[0], signal.SIGKILL)
             time.sleep(6)
             check(after_a_fault(server, server.current()["session"])["weights"], 1)
+
+
+def test_updates_share_their_connections_to_a_holder():
+    with oarlock.Supervisor(lambda each: each, 1) as supervisor:
+        saved, before = save(supervisor.current(), 1), len(os.listdir("/proc/self/fd"))
+        for _ in range(30):
+            supervisor.update(lambda session: session.restore(saved))
+        assert len(os.listdir("/proc/self/fd")) < before + 15

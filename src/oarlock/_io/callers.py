@@ -251,9 +251,10 @@ class Callers(Generic[_T]):
         decoder: msgspec.msgpack.Decoder[_T],
         adapt: _Adapt,
         lookup_s: float = SILENCE_S,
+        on_stream: Callable[[ByteStream], object] = bool,
     ) -> None:
         """Whoever will ask again needs no long `lookup_s`, since a late answer is kept."""
-        self._lookup_s = lookup_s
+        self._lookup_s, self._on_stream = lookup_s, on_stream
         self._loop, self._hello, self._decoder, self._adapt = loop, Hello(route), decoder, adapt
         self._callers: dict[tuple[str, bytes], Caller] = {}
         self._failures: dict[str, tuple[float, OarlockError]] = {}
@@ -287,6 +288,7 @@ class Callers(Generic[_T]):
     def _begin(self, caller: Caller, address: str, outcome: tuple[ByteStream, Answer] | OarlockError) -> None:
         if not isinstance(outcome, OarlockError):
             self._failures.pop(address, None)
+            self._on_stream(outcome[0])
         caller.begin(address, outcome)
 
     def _forget(self, key: tuple[str, bytes], error: OarlockError | None) -> None:

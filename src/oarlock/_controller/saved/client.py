@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from oarlock._controller.commands.futures import CallbackThread
+from oarlock._controller.forks import close_in_children
 from oarlock._controller.program_exit import AtExit
 from oarlock._controller.saved.sweep import Sweeps
 from oarlock._io.addresses import LOOKUP_S
@@ -36,7 +37,9 @@ _RETRY_S, _BACK_OFF = 1.0, 0.1
 class HoldsClient:
     def __init__(self) -> None:
         self.loop, self._pid = Loop(), os.getpid()
-        self.hosts = self.new_callers()
+        self.hosts, self.quiet_hosts = (
+            Callers[Held](self.loop, ROUTE, HELD, translate, LOOKUP_S, close_in_children) for _ in range(2)
+        )
         self.sweeps = Sweeps(self.loop, self.hosts, self.soon)
         self.callbacks = CallbackThread()
         self.unfinished: set[object] = set()
@@ -52,9 +55,6 @@ class HoldsClient:
         self.loop.every(PING_S, lambda: [chore() for chore in self.chores.copy()])
         start_thread("oarlock-holds", self._run)
         AtExit(self.finish).register()
-
-    def new_callers(self) -> Callers[Held]:
-        return Callers[Held](self.loop, ROUTE, HELD, translate, LOOKUP_S)
 
     def release_on(self, hosts: Iterable[str], secret: bytes, request: Release, within_s: float) -> None:
         """Asks each until it answers, and so any that they name. Call it on this thread."""

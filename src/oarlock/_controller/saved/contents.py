@@ -19,7 +19,7 @@ from oarlock._codec.names import name_of
 from oarlock._codec.sent_modules import fields_of
 from oarlock._codec.stored import FORMAT, PYTHON, check_format, check_python, class_name
 from oarlock._codec.stored_format1 import StoredClass
-from oarlock._controller.saved.markers import assigned_in, in_use, routes_to_markers, spelled
+from oarlock._controller.saved.markers import Found, assigned_in, find, spelled
 from oarlock._controller.saved.routes import Route, Routes, TooMuchData, follow, lately, places_of
 
 _REMEDY = "Define it at the top of the script, or in a module that workers import, such as one of py_modules"
@@ -39,7 +39,7 @@ class Contents(NamedTuple):
     """Each has a name, a uid in the saving program, and fields."""
     routes: tuple[tuple[bytes, Route], ...] = ()
     """By uid, to its markers, and to classes that their names do not lead to. A class may have ()."""
-    imported: tuple[tuple[bytes, str], ...] = ()
+    imported: tuple[tuple[bytes, Route], ...] = ()
     """By uid, the names of markers that workers have from their own modules."""
 
     @classmethod
@@ -47,7 +47,7 @@ class Contents(NamedTuple):
         cls,
         classes: Iterable[tuple[str, bytes]],
         markers: set[bytes],
-        imported: dict[bytes, str],
+        in_modules: Sequence[Found],
         has_code: bool,
     ) -> Contents:
         """From the names and uids that workers found. Raises `TypeError` if no program could supply one."""
@@ -64,12 +64,18 @@ class Contents(NamedTuple):
                 )
         unnamed = {uid: own for name, (uid, own) in found.items() if _at_path(name) is not own}
         _unnamed.update(unnamed)
-        modules, known = _modules(found), in_use(markers - imported.keys())
+        modules = _modules(found)
+        imported = dict(each for names, _ in in_modules for each in names)
         roots = modules | {name: own for name, (uid, own) in found.items() if uid in unnamed}
         routes = lately(frozenset([*unnamed, *roots]), lambda: _routes_to_classes(unnamed, modules))
-        routes = routes + lately(
-            (frozenset([*known.values(), *roots]),), lambda: routes_to_markers(known, roots)
-        )
+        names, doubts = find(markers - imported.keys(), roots)
+        routes, named = routes + names, imported | dict(names)
+        for uid, why in [*doubts.items(), *(each for _, own in in_modules for each in own.items())]:
+            if uid not in named:
+                raise TypeError(
+                    f"the value cannot be saved, since it holds a bare object() that {why}. Make that with "
+                    "`NAME = object()` at the top of the script, a module or a class, or use an enum"
+                )
         _markers.update(dict(routes).keys() - unnamed.keys())
         described = tuple((name, uid, _fields(own)) for name, (uid, own) in found.items())
         return cls(FORMAT, PYTHON * has_code, described, tuple(routes), (*imported.items(),))

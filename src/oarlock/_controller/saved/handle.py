@@ -13,9 +13,9 @@ from typing import TYPE_CHECKING
 from oarlock._controller.commands.futures import Fetch
 from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.search import Search
-from oarlock._io.callers import Caller, Callers
+from oarlock._io.callers import Caller
 from oarlock._io.secret import load_secret
-from oarlock._protocol.holds import STAND_IN_S, Held, Part, Release, Renew, Terms
+from oarlock._protocol.holds import STAND_IN_S, Part, Release, Renew, Terms
 from oarlock._version import VERSION
 from oarlock.errors import OarlockError
 
@@ -140,7 +140,9 @@ class Claim:
     id: str = field(default_factory=partial(secrets.token_hex, 8))
     _claimed: dict[Saved, bytes] = field(default_factory=dict)
     _callers: set[Caller] = field(default_factory=set)
-    _lifelines: dict[tuple[Saved, str], Caller] = field(default_factory=dict)
+    _lifelines: dict[tuple[Saved, str], tuple[Caller, Callable[[OarlockError], None]]] = field(
+        default_factory=dict
+    )
     _is_closed: bool = False
 
     def add(self, saved: Saved, secret: bytes) -> None:
@@ -172,14 +174,15 @@ class Claim:
             if (saved, host) not in self._lifelines:
                 self._open_lifeline(saved, host)
 
-    @cached_property
-    def _quiet_callers(self) -> Callers[Held]:
-        return holds_client().new_callers()
-
     def _open_lifeline(self, saved: Saved, host: str) -> None:
-        caller = self._quiet_callers.ask(host, self._claimed[saved], Renew(saved._terms.id, self.id), bool)
-        self._lifelines[saved, host], caller.is_quiet = caller, True
-        caller.watchers.add(lambda _: self._lifelines.pop((saved, host), None))
+        def forget(_: OarlockError) -> None:
+            self._lifelines.pop((saved, host), None)
+
+        caller = holds_client().quiet_hosts.ask(
+            host, self._claimed[saved], Renew(saved._terms.id, self.id), bool
+        )
+        self._lifelines[saved, host], caller.is_quiet = (caller, forget), True
+        caller.watchers.add(forget)
 
     def _reconnect(self, _: OarlockError) -> None:
         self._callers = {each for each in self._callers if each.is_open}
@@ -196,7 +199,9 @@ class Claim:
             while self._callers:
                 self._callers.pop().watchers.discard(self._reconnect)
             while self._lifelines:
-                self._lifelines.popitem()[1].watchers.clear()
+                (value, _), (caller, forget) = self._lifelines.popitem()
+                caller.watchers.discard(forget)
+                caller.ask(Release(value._terms.id, self.id), bool)  # Later claims share the connection.
             # A holder that is cut off takes this program for paused.
             holds_client().release_on(search.errors, secret, request, STAND_IN_S)
 

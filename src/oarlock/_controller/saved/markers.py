@@ -7,17 +7,18 @@ keeps is saved under that name, or not at all.
 from __future__ import annotations
 
 import ast
+import contextlib
 import functools
 import inspect
+import os
 import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from types import ModuleType
-from typing import Any
+from typing import Any, TypeAlias
 
 from oarlock._codec.attributes import state_of
 from oarlock._codec.identity import all_classes, marker_known_as
-from oarlock._codec.names import is_importable
 from oarlock._controller.saved.routes import (
     Place,
     Route,
@@ -28,56 +29,74 @@ from oarlock._controller.saved.routes import (
     route_to_class,
 )
 
+Found: TypeAlias = tuple[Routes, dict[bytes, str]]
+"""The markers' names, and by uid why some that the program keeps have none."""
+_STANDARD_LIBRARY = os.path.dirname(ast.__file__) + "/"
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 _REPEATERS = *_FUNCTIONS, ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp
 
 
-def in_use(uids: Iterable[bytes]) -> dict[int, bytes]:
-    """Those whose markers this process still has, by their ids."""
-    return {id(each): uid for uid in uids if (each := marker_known_as(uid))}
+def find(uids: Iterable[bytes], roots: Mapping[str, object]) -> Found:
+    """Beside those modules and classes, it searches the program's own modules that make markers."""
+    wanted = {id(each): uid for uid in uids if (each := marker_known_as(uid))}
+    key = "markers", frozenset([*wanted.values(), *roots])
+    return lately(key, lambda: _search(wanted, {**roots})) if wanted else ([], {})
 
 
-def imported(uids: Iterable[bytes]) -> list[tuple[bytes, str]]:
-    """On a worker, the names of those that its own modules have made."""
-    wanted = in_use(uids)
-    routes = lately(frozenset(wanted.values()), lambda: list(_names(wanted, {}))) if wanted else []
-    return [
-        (uid, f"{route[0]}:{spelled(route[1:])}") for uid, route in routes if is_importable(str(route[0]))
-    ]
-
-
-def routes_to_markers(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Routes:
-    """`wanted` has their uids by their ids. `roots` has the modules and classes to search."""
-    routes = list(_names(wanted, roots)) if wanted else []
-    named, found = dict(routes), defaultdict[bytes, list[Place]](list)
-    rest = {key for key, uid in wanted.items() if uid not in named}
+def _search(wanted: Mapping[int, bytes], roots: dict[str, object]) -> Found:
+    routes, found, doubts = Routes(), defaultdict[bytes, list[Place]](list), dict[bytes, str]()
+    holders = list(_variables_holding(wanted, roots))
+    routes += [(uid, route) for uid, route, owner in holders if _assigned(owner).get(route[-1])]
+    named = dict(routes)
+    if not (rest := {key: uid for key, uid in wanted.items() if uid not in named}):
+        return routes, doubts
+    holding = {route[0] for uid, route, _ in holders if uid not in named}
+    roots |= {
+        name: each
+        for name, each in sys.modules.copy().items()
+        if name in holding or _makes_markers(name, each)
+    }
+    if roots.get("__mp_main__") is roots.get("__main__"):
+        roots.pop("__mp_main__", None)
     try:
         for place in places_of(rest, roots):
             found[wanted[id(place.path[-1])]].append(place)
     except TooMuchData:
-        raise _refusal("has no name, and the script's variables hold too much to search") from None
+        return routes, dict.fromkeys(
+            rest.values(), "has no name, and the program's variables hold too much to search"
+        )
     for uid, places in found.items():
         homes = [each.route for each in places if _is_home(each, roots)]
-        if len(homes) != 1 or None in homes[0]:
+        if len(homes) == 1 and None not in homes[0]:
+            routes.append((uid, homes[0]))
+        else:
             shown = " and ".join(map(spelled, (homes or [places[0].route])[:3]))
-            raise _refusal(f"a later run could not tell from another, in {shown}")
-        routes.append((uid, homes[0]))
-    return routes
+            doubts[uid] = f"a later run could not tell from another, in {shown}"
+    return routes, doubts
 
 
-def _refusal(why: str) -> TypeError:
-    return TypeError(
-        f"the value cannot be saved, since it holds a bare object() that {why}. "
-        "Make that with `NAME = object()` at the top of the script, a module or a class, or use an enum"
-    )
+def _makes_markers(name: str, module: object) -> bool:
+    path = (state_of(module) or [{}])[0].get("__file__")
+    return type(path) is str and name.partition(".")[0] != "oarlock" and _is_own_with_markers(path)
+
+
+@functools.cache
+def _is_own_with_markers(path: str) -> bool:
+    """Installed packages hold too much to search."""
+    if path.endswith(".py") and "-packages/" not in path and not path.startswith(_STANDARD_LIBRARY):
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            return b"object()" in file.read()
+    return False
 
 
 def spelled(route: Route) -> str:
     return ".".join("?" if step is None else str(step) for step in route).replace(":", ".")
 
 
-def _names(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Iterator[tuple[bytes, Route]]:
-    """The globals and class attributes, in any module, that were assigned nothing but `object()`."""
+def _variables_holding(
+    wanted: Mapping[int, bytes], roots: Mapping[str, object]
+) -> Iterator[tuple[bytes, Route, object]]:
+    """The globals and class attributes, in any module, each with its owner."""
     namespaces: list[tuple[Route, Any]] = [
         ((name,), each) for name, each in (sys.modules | {**roots}).items()
     ]
@@ -85,8 +104,8 @@ def _names(wanted: Mapping[int, bytes], roots: Mapping[str, object]) -> Iterator
         held = (vars(owner) if issubclass(type(owner), type) else (state_of(owner) or [{}])[0]).copy()
         if not wanted.keys().isdisjoint(map(id, held.values())) and (route := route or route_to_class(owner)):
             for name, each in held.items():
-                if id(each) in wanted and _assigned(owner).get(name):
-                    yield wanted[id(each)], (*route, name)
+                if id(each) in wanted:
+                    yield wanted[id(each)], (*route, name), owner
 
 
 def _is_home(place: Place, roots: Mapping[str, object]) -> bool:

@@ -8,10 +8,11 @@ from typing import Any
 
 from oarlock._codec import stored_format1
 from oarlock._codec.identity import add_marker_uid, marker_uid
-from oarlock._codec.names import look_up
+from oarlock._codec.names import load_module
 from oarlock._codec.stored import Reader
 from oarlock._collectives.context import current_health
 from oarlock._controller.saved import cuts
+from oarlock._controller.saved.routes import follow
 
 
 def survey(*parts: memoryview | None) -> list[tuple[list[stored_format1.StoredClass], bool]]:
@@ -21,9 +22,9 @@ def survey(*parts: memoryview | None) -> list[tuple[list[stored_format1.StoredCl
 def _reader(supplied: Mapping[Any, Any]) -> Reader:
     """`supplied` has the program's own classes and markers."""
     for uid, each in supplied.items():
-        if type(each) is str:
-            with contextlib.suppress(ModuleNotFoundError, AttributeError):  # Then nothing compares with it.
-                each = look_up(each)
+        if type(each) is tuple:
+            with contextlib.suppress(ModuleNotFoundError):  # Then nothing compares with it.
+                each = follow(each, {each[0]: load_module(each[0])})
         if type(each) is object:
             marker_uid(each)  # It needs one of its own too.
             add_marker_uid(uid, each)

@@ -13,7 +13,7 @@ import time
 import types
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterator, Mapping
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias, TypeVar, cast
 
 import numpy as np
 
@@ -30,7 +30,8 @@ _LEAVES = frozenset(map(id, (str, bytes, int, float, bool, types.NoneType)))
 _RUNNING = types.FrameType, types.GeneratorType, types.CoroutineType, types.AsyncGeneratorType
 _CONTAINERS: tuple[Any, ...] = dict, list, tuple, deque, set, frozenset
 _REUSE = 10
-_recent: dict[object, tuple[float, Routes]] = {}
+_T = TypeVar("_T")
+_recent: dict[object, tuple[float, Any]] = {}
 
 
 class TooMuchData(Exception):
@@ -43,13 +44,13 @@ class Place(NamedTuple):
     """The variable's value, and then what each step leads to."""
 
 
-def lately(key: object, search: Callable[[], Routes]) -> Routes:
+def lately(key: object, search: Callable[[], _T]) -> _T:
     """A result serves for several times as long as it took, so a burst of saves needs few searches."""
     began_s = time.monotonic()
     for old in [each for each, (until_s, _) in _recent.copy().items() if until_s < began_s]:
         _recent.pop(old, None)
     if recent := _recent.get(key):
-        return recent[1]
+        return cast("_T", recent[1])
     found = search()
     _recent[key] = began_s + _REUSE * (time.monotonic() - began_s), found
     return found

@@ -115,8 +115,8 @@ class Save:
             )
             classes = (one for each in taken for one in each.classes)
             markers = {uid for each in taken for uid in each.markers}
-            imported = dict(one for each in taken for one in each.imported)
-            contents = Contents.of(classes, markers, imported, any(each.has_code for each in taken))
+            in_modules = [each.in_modules for each in taken]
+            contents = Contents.of(classes, markers, in_modules, any(each.has_code for each in taken))
             home = self._saves.home()
         except Exception as error:
             self._give_up()

@@ -11,7 +11,8 @@ from typing import Any, NamedTuple, NoReturn
 from oarlock._codec.classes import record_of
 from oarlock._codec.stored import Writer, class_name
 from oarlock._collectives.context import current_health
-from oarlock._controller.saved import cuts, markers
+from oarlock._controller.saved import cuts
+from oarlock._controller.saved.markers import Found, find
 from oarlock._os.limits import exhaustion
 from oarlock._protocol import holds
 
@@ -24,7 +25,8 @@ class Taken(NamedTuple):
     """The names and uids of those that a restore must supply."""
     has_code: bool
     markers: list[bytes]
-    imported: list[tuple[bytes, str]]
+    in_modules: Found
+    """Where this worker's modules have those markers."""
 
 
 class _Failed:
@@ -50,8 +52,8 @@ def take_part(value: object, save: str, axis: Any, *order: int) -> object:
             except ValueError as error:
                 return ValueError(str(error))
             block = writer.sliced_part(value, slices.arrays, slices.numbers)
-        imported, part = markers.imported(writer.markers), holds.offer(block, save)
+        in_modules, part = find(writer.markers, {}), holds.offer(block, save)
     except Exception as error:
         return _Failed(exhaustion(error) or error)
     classes = [(class_name(each), record_of(each).uid) for each in writer.classes]
-    return part.size_bytes, part.digests, leaves, classes, writer.has_code, writer.markers, imported
+    return part.size_bytes, part.digests, leaves, classes, writer.has_code, writer.markers, in_modules
