@@ -8,6 +8,8 @@
 
 **Fix.** In a script, those two functions leave the runtime's threads out. The runtime keeps the original for itself, as does a preloaded module that has imported it by name.
 
+**A mistake in that fix.** An independent check of it, run by a model, got `KeyError` from the usual dump of stacks, which looks each of `sys._current_frames()` up in that list. They are now left out there too.
+
 **Not chosen.** Taking them out of `threading`'s own table would put them back as dummies at their next `current_thread()`.
 
 **Cost.** None was measured. Sessions are unchanged.

@@ -8,6 +8,9 @@
 
 **Fix.** A successful one gives them the same 30 s, with no signal. The relay names those that it has awaited for 3 s, and those that it then kills.
 
+**The same after a stop.** An independent check of that fix, run by a model, lost a save that went through an `xz` which the script had started after its SIGTERM. torchrun signals only what runs at the stop.
+So whatever began later, and outlives its host's ranks, now also gets the time and no signal (`test_a_program_that_began_after_the_stop_may_finish_the_save`).
+
 **Not chosen.** Leaving them, as torchrun does, breaks the promise that nothing outlives a generation. Waiting only for those that use a core would kill an upload.
 
 **Cost.** A job that leaves a server running ends 30 s later. Forks get the time too, so `os._exit(0)` beside a process pool can cost as much.

@@ -81,6 +81,20 @@ def test_a_processor_keeps_what_it_has_learned_from_real_logits(server, fault, k
     assert tokens == expected
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vLLM calls it for each piece of a prompt")
+def test_a_processor_of_the_whole_batch_sees_the_same_pieces_of_a_prompt_again(server):
+    def ask():
+        return server.stream("one two three " * 60, COUNT, vllm_xargs={"remember": "row"})
+
+    (pids,), tokens = server.sessions(1), []
+    _, expected = list(ask()), list(ask())  # The second finds its prompt in the cache.
+    for token in ask():
+        tokens.append(token)
+        if len(tokens) == 5:
+            kill(server, pids)
+    assert tokens == expected
+
+
 def test_a_request_that_begins_again_goes_on_from_the_tokens_that_it_had_drawn(server):
     """With no seed, it would draw others. Then its later tokens would not be likely after the first."""
     (pids,), tokens = server.sessions(1), []

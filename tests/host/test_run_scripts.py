@@ -388,9 +388,9 @@ def test_a_spawned_child_returns_the_scripts_class_after_a_preload(tmp_path, for
 def test_a_script_may_wait_for_all_of_its_other_threads(tmp_path):
     source = """
         threading.Thread(target=lambda: (await_notes(f"counted{rank}"), note("saved"))).start()
-        counts = len(threading.enumerate()), threading.active_count()
+        counts = len(threading.enumerate()), threading.active_count(), len(sys._current_frames())
         note("counted")
-        assert counts == (2, 2)
+        assert counts == (2, 2, 2)
         for thread in set(threading.enumerate()) - {threading.current_thread()}:
             thread.join()
         assert threading.active_count() == 1 and os.path.exists(f"saved{rank}")

@@ -168,6 +168,15 @@ def test_a_stop_spares_a_program_that_the_save_goes_through(tmp_path):
     assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
 
 
+def test_a_program_that_began_after_the_stop_may_finish_the_save(tmp_path):
+    source = f"""{AWAIT_STOP}
+        import subprocess
+        wait = f"while kill -0 {{os.getpid()}}; do sleep 0.1; done; sleep 2"
+        subprocess.Popen(f"trap exit TERM; {{wait}}; touch saved$RANK", shell=True)
+    """
+    assert saves(tmp_path, source, lambda command: command.terminate()) == ["saved0", "saved1"]
+
+
 def with_trainer(first):
     return (
         f"""

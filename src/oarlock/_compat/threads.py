@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import sys
 import threading
 import types
 import weakref
 from collections.abc import Callable
 from typing import Any
 
-all_threads = threading.enumerate
+all_threads, all_frames = threading.enumerate, sys._current_frames
 """With those that `hide_checked_threads` leaves out."""
 
 
@@ -76,7 +77,14 @@ def hide_checked_threads() -> None:
         me = threading.get_ident()
         return [each for each in all_threads() if each.ident == me or not isinstance(each, CheckedThread)]
 
+    def frames() -> dict[int, types.FrameType]:
+        hidden = {each.ident for each in all_threads()} - {each.ident for each in listed()}
+        shown = {ident: frame for ident, frame in all_frames().items() if ident not in hidden}
+        shown[threading.get_ident()] = sys._getframe(1)
+        return shown
+
     vars(threading).update(enumerate=listed, active_count=lambda: len(listed()))
+    vars(sys).update(_current_frames=frames)  # A dump of the stacks looks each up in that list.
 
 
 def is_foreign_thread() -> bool:

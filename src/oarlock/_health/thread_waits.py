@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import sys
 import threading
 import time
 import weakref
@@ -31,7 +30,7 @@ from oarlock._compat.multiprocessing_pools import (
     pool_threads,
     pool_waiters,
 )
-from oarlock._compat.threads import threads_of, waits_for_a_thread
+from oarlock._compat.threads import all_frames, threads_of, waits_for_a_thread
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"
@@ -213,7 +212,7 @@ def is_held_up_by(waiter: int, thread: int) -> bool:
 
     A daemon counts as at work for it only if it waits for that daemon, since many only keep watch.
     """
-    frames = sys._current_frames()
+    frames = all_frames()
     waiting = {each for each, frame in frames.items() if waits_for_a_thread(frame)}
     return waiter in waiting and (
         waits_for(waiter, thread)

@@ -2,7 +2,7 @@
 
 A program that a script has started may be a trainer that needs the signal, or a compressor that a save needs.
 So it gets the signal only when it would otherwise be killed, and then has its own time to exit.
-After a successful job it gets that time with no signal, since it may still be writing the results.
+It gets only the time if torchrun would not signal it: if the job succeeded, or stopped before it began.
 """
 
 from __future__ import annotations
@@ -17,7 +17,7 @@ from pathlib import Path
 from oarlock._health.status_table import IS_SIGNALLED, RUNS_ALONE, STOP_REQUESTED, ScriptStage, StatusTable
 from oarlock._host.containment import descendants
 from oarlock._io.loop import Loop
-from oarlock._os.process_stat import is_plain_fork
+from oarlock._os.process_stat import began_since, is_plain_fork
 from oarlock._protocol.timing import KILL_AFTER_S, SCRIPT_EXIT_S, now_s
 
 _IMPORT_THEIR_PARENT = b"\0from multiprocess", b".popen_loky_posix\0"
@@ -36,6 +36,7 @@ class ScriptSignals:
         self._told: set[int] = set()
         """A second signal could interrupt the saving that the first began."""
         self._job_stopped_s = -math.inf
+        self._stopped_s = math.inf
         self._number: int = signal.SIGTERM
         self._programs: dict[int, str] = {}
         self._on_delay = on_delay
@@ -72,12 +73,15 @@ class ScriptSignals:
         is_unfinished = any(0 < self._stage(rank) < ScriptStage.GONE for rank in self._table.node.ranks)
         if self._programs:
             return
-        if is_unfinished or self._told or self._table.head[STOP_REQUESTED]:
-            self._programs = _find(lambda pid: _catches(pid, self._number) and not _is_its_parents_copy(pid))
-            for pid in self._programs:
+        is_stopped = is_unfinished or self._told or self._table.head[STOP_REQUESTED]
+        if not self._ranks:
+            since_s = self._stopped_s if is_stopped else 0
+            self._programs = _find(lambda pid: began_since(pid, since_s) and _name_of(pid) != "oarlock-store")
+        if is_stopped:
+            catchers = _find(lambda pid: _catches(pid, self._number) and not _is_its_parents_copy(pid))
+            for pid in [each for each in catchers if each not in self._programs]:
                 self._send(pid, self._number)
-        elif not self._ranks:
-            self._programs = _find(lambda pid: _name_of(pid) != "oarlock-store")
+            self._programs |= catchers
         if self._programs:
             self.programs_due_s = now_s() + SCRIPT_EXIT_S
             self._on_delay()
@@ -90,7 +94,9 @@ class ScriptSignals:
 
     def _send(self, pid: int, number: int) -> None:
         self._told.add(pid)
-        if number == signal.SIGTERM and now_s() < self._job_stopped_s + _SAME_STOP_S:
+        is_whole_job = number == signal.SIGTERM and now_s() < self._job_stopped_s + _SAME_STOP_S
+        self._stopped_s = min(self._stopped_s, self._job_stopped_s if is_whole_job else now_s())
+        if is_whole_job:
             return
         if (rank := self._ranks.get(pid)) is not None:
             if (words := self._table.row(rank, 0).words)[IS_SIGNALLED]:

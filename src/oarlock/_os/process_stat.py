@@ -21,6 +21,11 @@ def is_plain_fork(pid: int) -> bool:
     return bool(int(stat_of(pid)[6]) & _FORKED_WITHOUT_EXEC)
 
 
+def began_since(pid: int, moment_s: float) -> bool:
+    """By `now_s`, to the kernel's tick. Raises `OSError` if it has gone."""
+    return (int(stat_of(pid)[19]) + 1) / os.sysconf("SC_CLK_TCK") > moment_s
+
+
 def program_began_s() -> float:
     """A wall-clock time before which this process imported nothing. A fork has its parent's modules."""
     try:

@@ -18,7 +18,7 @@ from types import FrameType
 from oarlock._collectives.context import this_worker
 from oarlock._collectives.held_signals import held_longer_than, survived
 from oarlock._collectives.nonblocking import waiting_with_timeout
-from oarlock._compat.threads import all_threads, waits_for_a_thread
+from oarlock._compat.threads import all_frames, all_threads, waits_for_a_thread
 from oarlock._health.status_table import ALL_BLOCKED_NS, MAIN_WAIT_NS
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import HELPER_NAME
@@ -91,7 +91,7 @@ def _may_act_on_a_signal(main: int) -> bool:
     """It has a handler for one that is no request to stop, or its main thread awaits what any may set."""
     if any(callable(signal.getsignal(number)) for number in signal.valid_signals() - _NOT_FOR_WORK):
         return True
-    frames = traceback.walk_stack(innermost := sys._current_frames()[main])
+    frames = traceback.walk_stack(innermost := all_frames()[main])
     modules = (str(frame.f_globals.get("__name__")) for frame, _ in frames)
     caller = next((module for module in modules if module != "threading"), "")
     return innermost.f_code.co_name == "wait" and not caller.startswith(("concurrent.futures", "oarlock."))
@@ -102,7 +102,7 @@ def _blocked_threads(native: _NativeWaits) -> dict[int, bool]:
     names = {thread.ident: thread.name for thread in all_threads()}
     frames = {
         thread: frame
-        for thread, frame in sys._current_frames().items()
+        for thread, frame in all_frames().items()
         if (name := names.get(thread, "")) == HELPER_NAME or not name.startswith("oarlock-")
     }
     parked = native.among(frames)

@@ -16,6 +16,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from oarlock._compat.threads import all_frames
+
 _CALLABLES = types.FunctionType, types.BuiltinFunctionType, types.MethodType, type
 _COMPRESSED_FILES = {
     "gzip": "GzipFile",
@@ -108,7 +110,7 @@ class AfterCollection:
         A file that one has not finished must not look whole, and to close one that it has locked would abort.
         """
         gc.disable()  # On Python 3.11, a collection during the next call can deadlock.
-        tops, used = sys._current_frames(), set[int]()
+        tops, used = all_frames(), set[int]()
         gc.enable()
         del tops[threading.get_ident()]
         for top in tops.values() if self._files else ():
