@@ -104,7 +104,7 @@ def test_every_file_that_the_architecture_page_names_exists():
 def test_the_known_issues_name_every_expected_failure_and_no_other_test():
     sources = [
         path.read_text("utf-8")
-        for folder in ("tests", "conformance")
+        for folder in ("tests", "conformance", "vllm_checks")
         for path in (ROOT / folder).rglob("test_*.py")
     ]
     marked = {

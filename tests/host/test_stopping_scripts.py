@@ -1,7 +1,9 @@
 """However a job of `oarlock run` is stopped, its scripts can save their work."""
 
+import contextlib
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -362,3 +364,21 @@ def test_what_a_script_prints_after_the_loss_of_its_relay_is_shown_or_counted(tm
         os.kill(named(program.process.pid, "oarlock-relay"), signal.SIGKILL)
         _, output, errors = program.finish(60)
     assert "last words" in output or "output were lost" in errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signal is passed on after the ending")
+def test_a_program_that_a_successful_job_awaits_gets_the_commands_signal(tmp_path):
+    source = """
+        import subprocess
+        wait = f"while kill -0 {os.getpid()}; do sleep 0.1; done; touch ready$RANK"
+        trap = "trap 'touch saved$RANK; exit' TERM"
+        subprocess.Popen(f"{trap}; {wait}; while sleep 0.1; do :; done", shell=True)
+    """
+
+    def stop_and_kill(command):
+        command.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(3)
+        command.send_signal(signal.SIGINT)
+
+    assert saves(tmp_path, source, stop_and_kill) == ["saved0", "saved1"]
