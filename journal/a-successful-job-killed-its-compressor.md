@@ -8,6 +8,8 @@
 
 **Fix.** A successful one gives them the same 30 s, with no signal. The relay names those that it has awaited for 3 s, and those that it then kills.
 
+**A mistake in that fix.** It took any session's close for a successful job, so `close` waited 30 s for a worker's child. The fault sweep's seed 70 showed it. Only scripts now get the wait (`test_a_session_gives_its_workers_programs_no_such_time`).
+
 **The same after a stop.** An independent check of that fix, run by a model, lost a save that went through an `xz` which the script had started after its SIGTERM. torchrun signals only what runs at the stop.
 So whatever began later, and outlives its host's ranks, now also gets the time and no signal (`test_a_program_that_began_after_the_stop_may_finish_the_save`).
 

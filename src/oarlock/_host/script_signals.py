@@ -71,7 +71,7 @@ class ScriptSignals:
     def warn_programs(self) -> None:
         """Once the ranks have gone, or their time is up."""
         is_unfinished = any(0 < self._stage(rank) < ScriptStage.GONE for rank in self._table.node.ranks)
-        if self._programs:
+        if self._programs or not self.are_in_use:
             return
         is_stopped = is_unfinished or self._told or self._table.head[STOP_REQUESTED]
         if not self._ranks:
