@@ -11,6 +11,7 @@
 **A fix that failed.** It looked only for a task that had ended with this error. A cancellation in a `finally` replaced the error, and half an update served.
 An independent check of the new rule, run by a model, found two more ways to that: a bare `asyncio.Task`, and a task that swallows such a cancellation. So the loop now looks at every task before each of its steps.
 That check also crashed Python 3.12.1 with an eager task, whose `get_coro()` must not be called once it has finished.
+Another found that the look hung `run_coroutine_threadsafe`, whose future it took for asyncio's: `test_a_thread_may_run_a_coroutine_on_an_updates_loop`.
 
 **Checked** with 900 random nestings of tasks, groups, gathers, threads and context managers, on Python 3.11, 3.12 and 3.13. Each update succeeded exactly when it had caught the error.
 

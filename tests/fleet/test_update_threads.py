@@ -1,5 +1,6 @@
 """An update on a session that `current()` has returned keeps every other thread's commands out."""
 
+import asyncio
 import concurrent.futures
 import contextvars
 import threading
@@ -62,3 +63,14 @@ def test_an_update_may_wait_for_the_first_of_a_request_and_something_else(monkey
         supervisor.current()
         supervisor.update(fn)
         pool.shutdown()
+
+
+def test_a_thread_may_run_a_coroutine_on_an_updates_loop():
+    async def fn(model):
+        sending = model.session.aio.send(dict.update, model.weights, value=1)
+        sent = asyncio.run_coroutine_threadsafe(sending, asyncio.get_running_loop())
+        await asyncio.to_thread(sent.result, 10)
+
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.update(fn)
+        assert ask(supervisor) == 1

@@ -58,7 +58,7 @@ class _Loop(asyncio.SelectorEventLoop):
         return super().call_soon(self._call, callback, *arguments, context=context)
 
     def _call(self, callback: Any, *arguments: Any) -> None:
-        if (future := future_behind(callback)) and future.get_loop() is self:
+        if asyncio.isfuture(future := future_behind(callback)) and future.get_loop() is self:
             self._watch(future)
             if isinstance(future, asyncio.Task) and is_cancelled_over_an_error(future):
                 self._catches.note_dropped()
