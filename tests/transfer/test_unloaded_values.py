@@ -315,8 +315,12 @@ def test_a_swap_of_a_separate_value_for_each_rank_mixes_nothing(order):
 def test_a_sum_that_follows_the_news_of_such_a_request_is_refused_only_until_its_error_is_got():
     with open_session(3, "auto") as session:
         model, stream = serving(session), session.stream()
+        session.sync()
         refs = [session.on(rank).call(slice, Weights(100, 1, [1])) for rank in range(3)]
-        until(lambda: session._generation.results.failures.by_key)
+        results = session._generation.results
+        until(lambda: results.splits._unseen)
+        with results.lock:  # Its holder is telling the other streams.
+            assert results.failures.by_key
         with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
             stream.call(Model.step, model).get()
         with pytest.raises(oarlock.CommandError):
