@@ -5,9 +5,11 @@ import contextlib
 import os
 import queue
 import signal
+import socket
 import threading
 import time
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -76,10 +78,25 @@ def test_hanging_up_on_a_stalled_holder_does_not_pass_for_the_programs_end(agent
     with oarlock.Session(1, hosts=[host]) as session:
         claim = Renew(save(session, 1)._terms.id, "update")
     assert not ask(claim).released
+    with socket.socket(
+        fileno=os.dup(client.hosts._callers[host, load_secret()]._connection.channel.stream.read_fd)
+    ) as own:
+        ports = [f"{end[1]:04X}" for end in (own.getpeername(), own.getsockname())]
+    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+    agents_end = {f"socket:[{row[9]}]" for row in rows if [end[-4:] for end in row[1:3]] == ports}
+
+    def is_connected():
+        files = Path(f"/proc/{agents.processes[host].pid}/fd").iterdir()
+        with contextlib.suppress(FileNotFoundError):
+            return bool(agents_end & {*map(os.readlink, files)})
+        return True
+
+    assert is_connected()
     with paused(agents.processes[host].pid):
         assert "silent" in str(heard.get(timeout=PATIENCE_S))
-    held(host)
-    assert not ask(claim).released  # A death would have released its stand-in.
+    until(lambda: not is_connected(), PATIENCE_S)
+    assert not ask(Release(claim.id, "update")).released  # A death would have released its stand-in.
+    assert "update/0" in released_on(host, claim.id)  # That has kept the value until now.
 
 
 def released_on(host, save_id):
