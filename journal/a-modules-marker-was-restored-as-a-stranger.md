@@ -13,6 +13,9 @@ Workers and the controller now share one search and its refusals. It covers the 
 **Open.** Installed packages' containers are not searched: every save with a marker of its own would have to walk all that they hold, or be refused.
 `test_new_workers_get_a_marker_from_an_installed_packages_table` is expected to fail.
 
+A further check, run by a model, found that a large table in one of the program's own modules now refuses such a save. A search that was cut short cannot show that the marker is private, so that is left:
+`test_a_private_marker_is_saved_beside_a_modules_large_table` is expected to fail.
+
 **Cost.** A save of a value with markers holds up its stream for a look at all modules and classes, about 30 ms with torch. Its handle has a name for each rank's marker.
 
 **Test.** `test_new_workers_get_their_own_modules_marker`.

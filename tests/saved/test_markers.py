@@ -177,3 +177,14 @@ def test_new_workers_get_a_marker_from_an_installed_packages_table(tmp_path):
         saved = session.save(session.call(end)).result(60)
         with session.restart() as session:
             assert session.call(lambda value: value is end(), session.restore(saved)).get()
+
+
+def beside_a_table():
+    globals()["TABLE"] = [0] * 1_000_000
+    return object()
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="the search cannot show that no module has it")
+def test_a_private_marker_is_saved_beside_a_modules_large_table():
+    with oarlock.Session(1) as session:
+        session.save(session.call(beside_a_table)).result(60)
