@@ -11,3 +11,5 @@
 - **Still open.** A cycle that is in use at that moment, as when the command returns its helper, is left to the collector. So is one through an instance, or a container of over 64 items.
 - **Cost.** See [the costs](what-the-fixes-of-0.8-cost.md).
 - **Tests.** tests/codec/test_cycles.py.
+
+The cases that stay open have an expected failure, `test_a_dropped_function_that_has_a_helper_frees_what_it_read`.

@@ -7,6 +7,7 @@ import types
 import pytest
 
 import oarlock
+from oarlock._codec import aliases
 from tests.codec.scripts import PRELUDE
 
 
@@ -216,3 +217,11 @@ def test_a_list_that_a_class_has_replaced_with_an_equal_one_is_not_joined_to_tha
         Engine.DEFAULTS["stop"] = ["end"]
         assert s.call(lambda: old.append("mine") or Engine.DEFAULTS["stop"]).get() == ["end"]
     """)
+
+
+def test_a_call_walks_a_shared_table_once_and_not_once_for_each_row(run, monkeypatch):
+    run("ROWS = [[n] for n in range(100)]\nclass Table: rows = ROWS\ns.send(Table)")
+    walks, walk = [], aliases.containers_in
+    monkeypatch.setattr(aliases, "containers_in", lambda *arguments: walks.append(1) or walk(*arguments))
+    run("assert s.call(lambda: ROWS[5] is Table.rows[5]).get()")
+    assert len(walks) < 10

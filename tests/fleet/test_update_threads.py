@@ -74,3 +74,14 @@ def test_a_thread_may_run_a_coroutine_on_an_updates_loop():
     with oarlock.Supervisor(Model, 1) as supervisor:
         supervisor.update(fn)
         assert ask(supervisor) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="asyncio reads the error to pass it on")
+def test_an_update_fails_for_the_unread_error_of_a_coroutine_that_a_thread_ran(tmp_path):
+    async def fn(model):
+        loading = model.session.aio.load_checkpoint(tmp_path / "absent.safetensors")
+        loaded = asyncio.run_coroutine_threadsafe(loading, asyncio.get_running_loop())
+        await asyncio.to_thread(concurrent.futures.wait, [loaded], 30)
+
+    with oarlock.Supervisor(Model, 1) as supervisor, pytest.raises(Exception, match="absent"):
+        supervisor.update(fn)

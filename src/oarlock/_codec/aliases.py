@@ -7,6 +7,7 @@ go of them. A call that needs one of those others is refused.
 
 from __future__ import annotations
 
+import functools
 import gc
 import itertools
 import sys
@@ -118,21 +119,21 @@ def find(
     classes: list[type],
 ) -> StandIns | None:
     """The containers in a call's variables that its classes hold too. `tables` has each class's, by id."""
-    found = {}
+    found, held_in = {}, functools.cache(_held_in)
     for name, value in itertools.chain(of_methods, *map(variables_of, code)):
         for each in reached_from(value).values():
             listed = {place: None for table in tables for place in table.get(id(each), ())}
-            if places := [place for place in listed if _still_holds(place, each)]:
+            if places := [place for place in listed if id(each) in held_in(place.uid, place.attribute)]:
                 if any(place.number is None for place in places):
                     raise refusal(name, each, places)
                 found[id(each)] = name, each, places
     return StandIns(found, classes) if found else None
 
 
-def _still_holds(place: Place, container: Any) -> bool:
-    """Replacing it with an equal one is no change to the class, and so leaves its table as it was."""
-    value = getattr(registry.by_uid[place.uid].existing(), "__dict__", {}).get(place.attribute)
-    return any(each is container for each in containers_in([value]))
+def _held_in(uid: bytes, attribute: str) -> set[int]:
+    """The ids of its containers now. Replacing one with an equal one leaves the class's table as it was."""
+    value = getattr(registry.by_uid[uid].existing(), "__dict__", {}).get(attribute)
+    return set(map(id, containers_in([value])))
 
 
 def refusal(variable: str, value: Any, places: list[Place]) -> TypeError:

@@ -38,7 +38,8 @@ def _is_harmless(function: object, owner: object, depth: int) -> bool:
         helper = (
             getattr_static(owner, name, None) if is_own else None if dot else function.__globals__.get(name)
         )
-        if type(helper) is FunctionType:
+        is_imported = not dot and getattr(helper, "__globals__", None) is not function.__globals__
+        if type(helper) is FunctionType and not (is_imported and name in _HARMLESS):
             if not _is_harmless(helper, owner if is_own else None, depth + 1):
                 return False
         elif name not in _HARMLESS and not callee.startswith(_OUTPUT):
