@@ -831,3 +831,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A sent model returned no hidden states](a-sent-model-returned-no-hidden-states.md) | transformers registers a class only when it builds one. |
 | [A thread's coroutine fails unseen in an update](a-threads-coroutine-fails-unseen-in-an-update.md) | Open. asyncio reads the error to pass it on. |
 | [An imported logging function cost a script its save](an-imported-logger-cost-a-script-its-save.md) | A library's function is judged by its name, however it was imported. |
+| [A third check of 0.8.0](a-third-check-of-0.8.md) | Fourteen finds, and 31 more in their fixes. |

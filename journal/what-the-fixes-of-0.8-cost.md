@@ -72,3 +72,26 @@ And all of them against 0.7.0:
 
 The column of causes is from reading, since the fixes were not timed one by one. PyTorch, vLLM, restarts and drains were not timed.
 Each bug's own entry has what it cost in availability, formats and protocol.
+
+## From 8b8816b to 443ed55
+
+Three alternating runs of each, on a quiet machine of 32 cores. The first table is in microseconds, with 4 local workers, and its later commit is 34bbd4a.
+
+| Operation | Before | After |
+|---|---|---|
+| A call and `get` | 25, 20, 21 | 27, 36, 16 |
+| The same with a depth | 379, 224, 224 | 344, 240, 216 |
+| One that reads a class's list | 153, 155, 137 | 189, 199, 131 |
+| One whose import fails | 281, 268, 167 | 749, 801, 483 |
+| One that uses another stream's result | 162, 125, 314 | 221, 151, 355 |
+| An `exclusive` block, then another stream's call | 228, 222, 397 | 250, 199, 411 |
+
+Only the failed import is outside the noise, though another stream's result was slower in each pair.
+
+| `serve` | 0.7.0 | 443ed55 |
+|---|---|---|
+| 16 workers on the rack, with TLS: steps a second | 98, 104, 77 | 102, 113, 101 |
+| Its p99, ms. No step failed. | 30, 31, 31 | 29, 28, 37 |
+| Four local sessions of 8 workers on 6 cores: the worst median, ms | 21, 17, 23 | 18, 15, 18 |
+
+The last row was to follow up [two overloaded runs](the-large-runs-faults-on-one-machine.md) in which 0.8.0 fell further behind. Neither version fell behind here, so that question stays open.
