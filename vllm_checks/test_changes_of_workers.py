@@ -81,7 +81,6 @@ def test_a_processor_keeps_what_it_has_learned_from_real_logits(server, fault, k
     assert tokens == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="vLLM calls it for each piece of a prompt")
 def test_a_processor_of_the_whole_batch_sees_the_same_pieces_of_a_prompt_again(server):
     def ask():
         return server.stream("one two three " * 60, COUNT, vllm_xargs={"remember": "row"})
@@ -93,6 +92,31 @@ def test_a_processor_of_the_whole_batch_sees_the_same_pieces_of_a_prompt_again(s
         if len(tokens) == 5:
             kill(server, pids)
     assert tokens == expected
+
+
+def test_a_processor_of_the_whole_batch_follows_requests_that_come_and_go(server):
+    def ask(index):
+        options = {"vllm_xargs": {"remember": "row"}} if index % 3 else {}
+        return server.tokens(list(range(index, index + 1 + index * 37 % 150)), 2 + index * 7 % 19, **options)
+
+    with ThreadPoolExecutor(12) as pool:
+        assert list(pool.map(ask, range(24))) == list(map(ask, range(24)))
+
+
+def test_a_grammar_that_had_ended_begins_again_with_its_request():
+    flags = (
+        "--logits-processors=vllm_checks.poison:Remembering",
+        "--structured-outputs-config.backend=guidance",
+    )
+    request = {"vllm_xargs": {"remember": "request"}, "structured_outputs": {"regex": r"\d{3}"}}
+    with Server(GPT2, 1, *FLAGS, *flags, OMP_NUM_THREADS="1", PYTHONPATH=os.getcwd()) as server:
+        (pids,), tokens = server.ready().sessions(1), []
+        expected = server.tokens("Hello", COUNT, **request)
+        for token in server.stream("Hello", COUNT, **request):
+            tokens.append(token)
+            if len(tokens) == 10:
+                kill(server, pids)
+        assert tokens == expected and server.log.count("Requests now run") == 2
 
 
 def test_a_request_that_begins_again_goes_on_from_the_tokens_that_it_had_drawn(server):
