@@ -38,7 +38,7 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         self._lost_at = WeakKeyDictionary[Any, dict[int, list[int]]]()
         """A request's length at each of its lost steps, by how many tokens it had sent."""
         self._lost_in_a_row = WeakKeyDictionary[Any, int]()
-        self._replays = Replays(self.vllm_config)
+        self._replays = Replays(self.vllm_config, self.structured_output_manager._create_grammar)
 
     def add_request(self, request: Any) -> None:
         super().add_request(request)

@@ -23,7 +23,7 @@ from vllm.v1.worker import cpu_worker, gpu_input_batch, worker_base  # noqa: F40
 import oarlock
 from oarlock._os.process_control import move_heap_to_huge_pages
 from oarlock.vllm._communicator import connect
-from oarlock.vllm._processors import adapters_of, keep_processors
+from oarlock.vllm._processors import BatchView, adapters_of, keep_processors, make_views
 from oarlock.vllm._thinking import replay_thinking
 from oarlock.vllm._weights import load_and_checksum
 
@@ -45,6 +45,7 @@ class Worker:
         envs.enable_envs_cache()
         self._runner = self._worker.model_runner
         self._replayed_tokens: dict[str, int] = {}
+        self._views: list[BatchView] = []
         self._runner.sampler.register_forward_hook(self._agree_on_tokens)
 
     def check_weights(self, first_checksum: int) -> None:
@@ -64,6 +65,7 @@ class Worker:
         replay_thinking(self._runner.input_batch)  # Only now, since the cache's set-up may replace that.
         for adapter in adapters_of(self._runner.input_batch):
             keep_processors(adapter, self._runner.requests)
+        self._views = self._views or make_views(self._runner.input_batch)
         for lengths in _warm_up_lengths(self._runner), [1]:
             step, end = SchedulerOutput.make_empty(), SchedulerOutput.make_empty()
             for index, length in enumerate(lengths):
@@ -90,6 +92,8 @@ class Worker:
         for request, output_tokens in getattr(step, "moved_requests", ()):
             self._adopt(request, output_tokens)
         output = self._worker.execute_model(step)
+        for view in self._views:
+            view.follow(self._runner)
         if output is None and not step.has_structured_output_requests:
             output = self._sample(None)
         return _for_engine(output)
@@ -100,15 +104,12 @@ class Worker:
     def _sample(self, grammar: Any) -> Any:
         """A seeded request draws once for each token, and never part way through its prompt.
 
-        vLLM would draw there and then rewind, which a CPU's generator cannot do. Nor can a request's own
-        logits processor.
+        vLLM would draw there and then rewind, which a CPU's generator cannot do.
         """
-        batch, is_partial = self._runner.input_batch, self._runner.discard_request_mask.np
-        tables = [batch.generators, *(each.req_info for each in adapters_of(batch))]
-        resting = [{row: table.pop(row) for row in list(table) if is_partial[row]} for table in tables]
+        generators, is_partial = self._runner.input_batch.generators, self._runner.discard_request_mask.np
+        resting = {row: generators.pop(row) for row in list(generators) if is_partial[row]}
         output = self._worker.sample_tokens(grammar)
-        for table, rows in zip(tables, resting, strict=True):
-            table.update(rows)
+        generators.update(resting)
         return output
 
     def _agree_on_tokens(self, sampler: object, inputs: object, output: Any) -> None:
