@@ -1,5 +1,7 @@
 """Known faults of checkpoints. In each, a good file could have the same bytes."""
 
+import contextlib
+
 import numpy as np
 import pytest
 from safetensors.numpy import save
@@ -23,3 +25,18 @@ def test_scales_that_were_reordered_for_a_kernel_go_with_their_rows(tmp_path):
     write(tmp_path, layer, {"quantization_config": {"quant_method": "mxfp4"}})
     with oarlock.Session(2) as session:
         assert session.load_checkpoint(tmp_path, {"*": 0}).get(1)["up.weight_scale"].min() == 64
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the model's code shows how it is fused")
+@pytest.mark.parametrize(
+    ("name", "heads", "choice"),
+    [
+        ("first.weight", [0, 1, 0, 1, 0, 1], 0),
+        ("qkv_proj.weight", [0, 0, 0, 1, 1, 1], oarlock.Split(0, heads=2, layout="qkv")),
+    ],
+    ids=["an unknown name", "a wrong layout"],
+)
+def test_a_rule_that_mistakes_how_tensors_are_fused_mixes_no_heads(tmp_path, name, heads, choice):
+    (tmp_path / "model.safetensors").write_bytes(save({name: np.outer(heads, np.ones(2))}))
+    with oarlock.Session(2) as session, contextlib.suppress(ValueError):
+        assert session.load_checkpoint(tmp_path, {name: choice}).get(1)[name].all()

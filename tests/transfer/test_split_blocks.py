@@ -57,6 +57,32 @@ def test_fused_tensors_are_not_cut_as_one(load, name, shape, wrong, right):
         assert 2 * np.prod(load(MODEL, {name: (shape, choice)})) == np.prod(shape)
 
 
+@pytest.mark.parametrize(
+    "name",
+    ["in_proj_qkv.weight", "to_kv.bias", "mlp.input_linear.weight", "mixer.in_proj.weight", "gate_up.weight"],
+)
+def test_a_tensor_whose_name_suggests_a_fusion_needs_a_rule_that_says_how(load, name):
+    shape = (48,) if "bias" in name else (48, 24)
+    for choice in 0, Split(0, heads=6):
+        with pytest.raises(ValueError, match=r"may fuse several tensors.*parts=.*heads=48"):
+            load(MODEL, {name: (shape, choice)})
+    for choice in Split(0, parts=2), Split(0, heads=2, layout="qkv"), Split(0, heads=48):
+        assert load(MODEL, {name: (shape, choice)})[0][0] == 24
+
+
+def test_stacked_experts_and_names_that_suggest_no_fusion_are_cut_as_the_rule_says(load):
+    names = "moe.input_linear.weight", "protein_projector.weight", "kv_a_layernorm.weight", "in_proj_z.weight"
+    tensors = {name: ((4, 48, 24) if "moe" in name else (4, 24), 0) for name in names}
+    assert [shape[0] for shape in load(MODEL, tensors)] == [2] * 4
+
+
+def test_a_save_is_refused_if_it_would_cut_such_a_tensor_as_one(session):
+    weights = session.put({"to_qkv.weight": np.ones((12, 4)), "kv": np.ones((12, 4))})
+    with pytest.raises(ValueError, match="may fuse several tensors"):
+        session.save(weights, axis=0).result()
+    session.save(weights, axis={"kv": 0, "*": Split(0, parts=3)}).result().release()
+
+
 def test_a_projection_with_twice_the_outputs_that_the_next_takes_is_fused(load):
     down = {"mlp.dense_4h_to_h.weight": ((24, 32), 1)}
     with pytest.raises(ValueError, match=r"Split\(0, parts=2\)"):

@@ -14,7 +14,7 @@ from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._controller.transfer.checkpoint_checks import check_splits
 from oarlock._controller.transfer.checkpoint_config import Config
 from oarlock._controller.transfer.checkpoint_layers import find_layers, lone_scales
-from oarlock._controller.transfer.checkpoint_projections import is_projection
+from oarlock._controller.transfer.checkpoint_projections import is_projection, may_be_fused
 from oarlock._controller.transfer.checkpoint_rules import Range, Split
 
 Tensor: TypeAlias = tuple[str, str, tuple[int, ...], int]
@@ -45,7 +45,9 @@ def sample_of(tensors: Iterable[Tensor], lengths: Sequence[int]) -> tuple[Tensor
         if may_part and any(_A_SCALE.search(name) for name in names if name != weight):
             quantized.update(names)
     quantized.update(filter(_OF_A_MODEL.search, lone_scales((each[0] for each in sample), False)))
-    return tuple(each for each in sample if each[0] in quantized or is_projection(each[0]))
+    return tuple(
+        each for each in sample if each[0] in quantized or is_projection(each[0]) or may_be_fused(each[0])
+    )
 
 
 def without_layers_in_step(sample: Sequence[Tensor], *cuts: Cuts) -> list[Tensor]:

@@ -8,9 +8,14 @@ from collections.abc import Mapping, Sequence
 from oarlock._codec.tensor_slices import TensorSlice
 from oarlock._controller.transfer.checkpoint_blocks import refuse_unlike
 from oarlock._controller.transfer.checkpoint_config import Config, Towers
-from oarlock._controller.transfer.checkpoint_heads import is_cut_anywhere, refuse_cut
+from oarlock._controller.transfer.checkpoint_heads import is_cut_anywhere, refuse_cut, refuse_unknown_fusion
 from oarlock._controller.transfer.checkpoint_layers import Layer, lone_scales
-from oarlock._controller.transfer.checkpoint_projections import Projection, is_projection, projection_of
+from oarlock._controller.transfer.checkpoint_projections import (
+    Projection,
+    is_projection,
+    may_be_fused,
+    projection_of,
+)
 from oarlock._controller.transfer.checkpoint_quantized import LayerCheck, cut_in
 from oarlock._controller.transfer.checkpoint_rules import Split, refusing
 
@@ -54,6 +59,9 @@ def check_splits(
             with refusing(name, wholes[name].stored_shape):
                 refuse_cut(projection, model, config.error)
             blocks[projection.block] += [projection] * projection.is_certain
+    for name in filter(may_be_fused, sorted(cut - followers)) if checks_projections else ():
+        with refusing(name, shape := wholes[name].stored_shape):
+            refuse_unknown_fusion(splits[name], shape)
     for each in found:
         check.check_cuts(each)
     # A model has thousands of blocks, but only a few kinds.

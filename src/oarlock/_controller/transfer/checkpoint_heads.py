@@ -6,6 +6,7 @@ import re
 
 from oarlock._controller.transfer.checkpoint_config import Section, count_in, hidden_size
 from oarlock._controller.transfer.checkpoint_projections import ATTENTION, Projection
+from oarlock._controller.transfer.checkpoint_rules import Split
 
 _HEADS = "num_attention_heads", "num_heads", "n_heads", "n_head", "attention_heads"
 _MAY_INTERLEAVE = re.compile(r"query_key_value|wqkv|experts\.gate_up_proj_(blocks|bias)")
@@ -92,6 +93,17 @@ def refuse_as_one(projection: Projection, sections: tuple[int, ...] = ()) -> Non
             "it fuses several tensors, and each rank needs its own part of each."
             f" Use Split({projection.axis}, {options}) if the model's code lays them end to end. If it"
             f" interleaves them, or you mean to cut anywhere, give only heads={projection.stored}"
+        )
+
+
+def refuse_unknown_fusion(split: Split, shape: tuple[int, ...]) -> None:
+    """Either axis of a matrix may be its outputs. One in front of those stacks experts."""
+    axis = (split.axis or 0) % len(shape)
+    if axis >= len(shape) - 2 and split.parts * len(split.layout or "q") == 1 and split.heads != shape[axis]:
+        raise ValueError(
+            f"by its name it may fuse several tensors. If the model's code lays them end to end along"
+            f" axis {axis}, give parts=, or heads= with layout=."
+            f" Otherwise use Split({axis}, heads={shape[axis]}) to cut anywhere"
         )
 
 

@@ -27,6 +27,13 @@ _NAME = re.compile(
     )(?:\.base_layer|\.linear)?(?:[._](?:q?weight|weight_packed|(?:weight[._])?blocks|bias))?$""",
     re.VERBOSE,
 )
+_MAY_BE_FUSED = re.compile(
+    r"""(?:^|\.)(?:
+        \w*(?:qkv|gate_?up|up_?gate|key_value)\w* | (?:\w+_|w)?(?:qk|kv)(?:_proj|_linear)?
+      | in_proj | input_linear | att_proj | linear_fc1
+    )(?:\.base_layer|\.linear)?[._](?:q?weight|weight_packed|bias)$""",
+    re.VERBOSE | re.IGNORECASE,
+)
 ATTENTION = "q", "kv", "qkv", "o"
 
 
@@ -58,6 +65,11 @@ def is_projection(name: str) -> bool:
     """Stacked experts have no suffix such as `.weight`."""
     match = _NAME.search(name)
     return bool(match and (match.end(str(match.lastgroup)) < len(name) or "experts" in name))
+
+
+def may_be_fused(name: str) -> bool:
+    """Whether it is no known projection, but is named as if it held several."""
+    return bool(_MAY_BE_FUSED.search(name)) and not is_projection(name)
 
 
 def projection_of(
