@@ -357,13 +357,35 @@ def test_a_handler_that_saves_is_not_taken_for_one_that_logs(tmp_path):
     assert "saved0" in notes(tmp_path, "saved")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the relay carries and counts output")
 def test_what_a_script_prints_after_the_loss_of_its_relay_is_shown_or_counted(tmp_path):
     with start(tmp_path, AWAIT_STOP + "        print('last words')", *RUN) as program:
         until(lambda: notes(tmp_path, "ready"), 60)
         os.kill(named(program.process.pid, "oarlock-relay"), signal.SIGKILL)
         _, output, errors = program.finish(60)
     assert "last words" in output or "output were lost" in errors
+
+
+def test_all_that_scripts_print_without_a_relay_is_counted(tmp_path):
+    source = "        print('first words')" + AWAIT_STOP + "        print('x' * 199_999)"
+    with start(tmp_path, source, *RUN, "-n", "2") as program:
+        until(lambda: len(notes(tmp_path, "ready")) == 2, 60)
+        os.kill(named(program.process.pid, "oarlock-relay"), signal.SIGKILL)
+        assert "400000 bytes of the scripts' output were lost" in program.finish(60)[2]
+
+
+def test_a_script_may_print_and_save_without_a_relay_while_its_agent_is_frozen(tmp_path):
+    source = AWAIT_STOP + "        print('x' * 200_000); note('saved')"
+    with agent("--slots", "2") as host:
+
+        def lose_both(command):
+            host.send_signal(signal.SIGSTOP)
+            try:
+                os.kill(named(host.pid, "oarlock-relay"), signal.SIGKILL)
+                until(lambda: len(notes(tmp_path, "saved")) == 2, 30)
+            finally:
+                host.send_signal(signal.SIGCONT)
+
+        assert saves(tmp_path, source, lose_both, "--hosts", host.host) == ["saved0", "saved1"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signal is passed on after the ending")

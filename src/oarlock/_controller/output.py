@@ -53,13 +53,13 @@ class Output:
         self,
         streams: Mapping[int, ByteStream],
         on_broken: Callable[[int, str], object],
-        printed_bytes: Callable[[int], int],
+        lost_bytes: Callable[[int, int], int],
     ) -> None:
         """`streams` is by each host's first rank. `on_broken` gets that, if one fails before the end.
 
-        `printed_bytes` takes it too, and gives the total that the host's agent last reported.
+        `lost_bytes` takes it too, with how much has come, and gives the rest by its agent's last report.
         """
-        self._loop, self._on_broken, self._printed_bytes = Loop(), on_broken, printed_bytes
+        self._loop, self._on_broken, self._lost_bytes = Loop(), on_broken, lost_bytes
         self._partial: dict[tuple[int, int], bytes] = {}
         self.stopped_ranks: set[int] = set()
         """The first rank of each host whose relay has said that its workers start no more commands."""
@@ -267,7 +267,7 @@ class Output:
         self._thread.join(STALL_S)  # It may still be counting what it has read.
         for link, rank in self._first_ranks.items():
             is_busy = link.channel.received_bytes > self._idle_at_bytes.get(link, 0) + HEADER_BYTES
-            if (lost_bytes := self._printed_bytes(rank) - self._heard_bytes[link]) > 0:
+            if lost_bytes := self._lost_bytes(rank, self._heard_bytes[link]):
                 self._undelivered_bytes += lost_bytes
                 _STDERR.post(_CUT_SHORT % (rank, b"%d bytes are" % lost_bytes))
             elif is_busy and link in self._running:  # A host that is lost gives no last total.

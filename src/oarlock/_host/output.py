@@ -75,6 +75,10 @@ class OutputSender:
         if self._link and not self._paused:
             self._loop.on_readable(source.read_fd, self._sources[source])
 
+    @property
+    def pipes(self) -> list[int]:
+        return [source.read_fd for source in self._sources]
+
     def attach(self, stream: ByteStream) -> None:
         if self._link:
             return stream.close()

@@ -176,6 +176,8 @@ class Relay:
     def _finish(self) -> None:
         """After a close it stays while its store does, which other hosts may still need."""
         self._is_finished, cause = True, self._health.cause
+        with contextlib.suppress(ChannelError):
+            self._agent.try_send(Hello("all read"))
         if not (self._store_pid and cause and cause.kind == SessionClosed.__name__):
             return self._loop.stop()
         if cause.exit_grace_s <= KILL_AFTER_S:  # The agent bounds a longer close.
@@ -201,4 +203,4 @@ class Relay:
         with contextlib.suppress(ChannelError):
             self._agent.try_send(Hello("alive", body=self._spec.store.encode()))
             if pids := self._pool.script_pids:
-                self._start.report_scripts(pids)
+                self._start.report_scripts(pids, self._pool.output_pipes)

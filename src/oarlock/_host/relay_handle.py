@@ -18,6 +18,7 @@ from oarlock._health.causes import of_host
 from oarlock._host import containment
 from oarlock._host.processes import Forwarder, describe_exit, fork
 from oarlock._host.relay_start import START_ERRORS, RelayOrder
+from oarlock._host.unread_output import UnreadOutput
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Loop
@@ -47,7 +48,7 @@ class RelayHandle:
         self.pid, self.killed = 0, False
         self.times: list[RankTimes] = []
         self.links: list[LinkStatus] = []
-        self.printed_bytes = 0
+        self.printed_bytes, self.unread = 0, UnreadOutput(loop)
         self._heard_at = now_s()
         self._dying: set[int] | None = None
         self._cause: Cause | None = None
@@ -90,6 +91,7 @@ class RelayHandle:
             self._has_hung_up = True
             self._loop.on_readable(self._socket.fd, None)
             if self._has_workers:
+                self.unread.start_counting()
                 containment.after_orphans(self._loop, self.mark, self._script_pids, self.kill)
             else:
                 self._loop.after(_LAST_WORDS_S, self.kill)
@@ -109,6 +111,10 @@ class RelayHandle:
                     )
                 elif word == "scripts":
                     self._script_pids = list(map(int, body.split()))
+                elif word == "pipes":
+                    self.unread.keep(message[1])
+                elif word == "all read":
+                    self.unread.close()
                 elif word == "printed":
                     self.printed_bytes = int(body)
                 elif word == "started":
@@ -189,6 +195,7 @@ class RelayHandle:
         self._read()
         self._loop.on_readable(self._socket.fd, None)
         self._socket.close()
+        self.unread.close()
         if self.pid:
             containment.signal_group(self.pid, signal.SIGKILL)
         self._on_killed()

@@ -79,6 +79,10 @@ class WorkerPool:
     def script_pids(self) -> list[int]:
         return list(self._ranks) if self._scripts.are_in_use else []
 
+    @property
+    def output_pipes(self) -> list[int]:
+        return self._output.pipes
+
     def start_some(self) -> None:
         """Forks the next helper. Each has one worker fewer than the last, so that all finish together."""
         rows = self._table.rows[self.started :]

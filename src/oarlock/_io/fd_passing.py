@@ -18,7 +18,7 @@ from oarlock._io.handshake import HELLO, MAX_HELLO_BYTES, Hello, encode_hello
 from oarlock._os.limits import is_from_system
 from oarlock.errors import ChannelError, PeerClosed
 
-_MAX_FDS = 16
+MAX_FDS = 16
 
 
 class FdSocket:
@@ -71,7 +71,7 @@ class FdSocket:
         If this process has no room for them all, the message comes with none.
         """
         try:
-            data, fds, flags, _ = socket.recv_fds(self.sock, HEADER_BYTES + MAX_HELLO_BYTES, _MAX_FDS)
+            data, fds, flags, _ = socket.recv_fds(self.sock, HEADER_BYTES + MAX_HELLO_BYTES, MAX_FDS)
         except BlockingIOError:
             return None
         except ConnectionResetError:  # Reported once, ahead of the peer's last messages.

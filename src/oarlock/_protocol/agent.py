@@ -70,6 +70,8 @@ class Held(Struct, tag=True):
     """Unreserved slots that others, ahead in line, wait for. Before its first `Take`, these count as free."""
     first_in_line: tuple[float, ...] = ()
     """The lowest `order` of those that wait here."""
+    unread_bytes: dict[str, int] = {}
+    """Like `printed_bytes`, and not part of it: how much scripts have printed since they lost their relay."""
 
 
 class RankTimes(Struct):

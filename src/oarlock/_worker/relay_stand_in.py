@@ -79,6 +79,12 @@ def _has_handler() -> bool:
 
 
 def _discard(fd: int) -> None:
+    """Leaves the pipe to the agent, which counts its bytes, unless that is lost too."""
     with contextlib.suppress(OSError):
+        poller, empty_at = select.poll(), now_s()
+        poller.register(fd, select.POLLIN)
+        while now_s() < empty_at + KILL_AFTER_S:
+            time.sleep(PING_S / 25)
+            empty_at = empty_at if poller.poll(0) else now_s()
         while os.read(fd, select.PIPE_BUF):
             pass
