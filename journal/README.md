@@ -660,6 +660,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Checks that excused too much](checks-that-excused-too-much.md) | A fault now excuses only what it can have caused. Three failures by chance have their causes. |
 | [A save's future does not report its session's ending](a-save-outlasts-its-sessions-ending.md) | Open: raising it would throw the save away. |
 | [A DNS fault stopped a move](a-dns-fault-stopped-a-move.md) | Spares are known by address as well as by name. |
+| [Fused tensors of other names were cut as one](fused-tensors-of-other-names.md) | A name that suggests a fusion needs a rule that says how. |
 | [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |
 | [Scales of unlisted formats, and of other files, were rounded](scales-of-unlisted-formats-were-rounded.md) | A scale is protected without a known layer around it. |
 | [Two checkpoints that no reader can tell from good ones](two-checkpoints-that-no-reader-can-tell-from-good-ones.md) | Why damage with no digest, and reordered scales, stay open. |
@@ -686,6 +687,9 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A logits processor forgot what it had learned from real logits](a-processor-forgot-the-real-logits.md) | The request begins again, and is made to choose the same tokens. |
 | [Views of a quantized tensor arrived apart](quantized-views-arrived-apart.md) | Its storage travels as a plain tensor. |
 | [A SIGTERM came twice to a script in a native call](a-sigterm-came-twice-in-a-native-call.md) | A native handler notes the first. |
+| [A logits processor saw the pieces of a prompt](a-processor-saw-the-pieces-of-a-prompt.md) | It now has a batch of its own. |
+| [A grammar stayed ended when its request began again](a-grammar-stayed-ended.md) | A replay gets a new one. |
+| [What a script printed without its relay was not counted](output-without-a-relay-was-not-counted.md) | The agent counts it. |
 | [A successful job killed the compressor that had its results](a-successful-job-killed-its-compressor.md) | It waits 30 s, and names what it kills. |
 | [A script waited for the runtime's threads](a-script-waited-for-the-runtimes-threads.md) | `threading` no longer lists them to it. |
 | [Where scripts still differ from torchrun](where-scripts-still-differ-from-torchrun.md) | Open, with the reason for each. |

@@ -22,8 +22,6 @@ Now two lost steps make a suspect only at the same token (`test_requests_catch_u
 
 **Not Oarlock's.** When vLLM preempts a request, a processor of the whole batch is told that it left and joined, as on vLLM's own executor. What it keeps then is up to it.
 
-**Open.** vLLM also calls such a processor for each piece of a long prompt. That check showed that one which takes those calls for tokens answers differently after a fault, since its prompt is no longer cached.
-The pieces also depend on the cache and the batch when nothing fails. Hiding them would need made-up changes of the batch, which was not tried.
-`test_a_processor_of_the_whole_batch_sees_the_same_pieces_of_a_prompt_again` is an expected failure.
+**Later.** [The pieces of a prompt](a-processor-saw-the-pieces-of-a-prompt.md) and [a grammar's state](a-grammar-stayed-ended.md) also changed a replay.
 
 **Tests.** `test_a_processor_keeps_what_it_has_learned_from_real_logits`, whose three cases failed before, and `test_a_request_that_begins_again_goes_on_from_the_tokens_that_it_had_drawn`.

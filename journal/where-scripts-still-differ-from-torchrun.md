@@ -12,6 +12,5 @@
 | A mapped file's `flock` outlives its script. | [The process stays](a-finished-script-kept-its-locks.md), and the mapping keeps the open file. | Unmapping could crash a native thread that still reads it. Unlocking would take the lock from a child that shares it. | `test_a_finished_script_keeps_no_lock_of_a_mapped_file` |
 | A rank that hangs outside the runtime is reported after 30 minutes. | A script never says that it is busy. | A sleep, a download and a compilation look alike, and 7 s would end healthy scripts. [Hangs that can be known](hangs-of-scripts-that-can-be-known.md) are reported in time. | `test_a_script_that_hangs_is_reported_within_the_promise` |
 | A gloo group's unused results are never freed, as under torchrun. | Torch keeps each operation until its wait. | [Only a wait removes one](a-lazy-result-was-sent-unfinished.md), and that may block. | `test_a_gloo_groups_unused_results_are_freed` |
-| What a script prints after its relay was lost is discarded. | The relay alone carries and counts output. | Each worker would need a connection of its own to the command, made after the generation has ended. | `test_what_a_script_prints_after_the_loss_of_its_relay_is_shown_or_counted` |
 
 **No difference.** A pipeline's schedule keeps the gradients of a failed step's earlier microbatches. So it did in one plain process with gloo. They may also be those of earlier steps that the program is accumulating, so only the program can clear them.
