@@ -118,6 +118,16 @@ def test_an_expanded_column_arrives_expanded(session):
     assert (got.shape, got.stride(0), got[-1].tolist()) == (column.shape, 0, [1, 5, 9])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gradient stays behind, as in torch.save")
+def test_a_tensor_keeps_its_accumulated_gradient(session):
+    def accumulate(weight):
+        weight.sum().backward()
+        return weight.grad.item()
+
+    assert accumulate(weight := torch.ones(1, requires_grad=True)) == 1
+    assert session.call(accumulate, weight).get() == 2
+
+
 @pytest.mark.xfail(strict=True, reason="a tensor with gaps arrives dense")
 def test_a_tensor_with_gaps_keeps_its_strides(session):
     assert session.put(torch.ones(4, 6)[:, :3]).get().stride() == (6, 1)

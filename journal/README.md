@@ -836,3 +836,6 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A thread's coroutine fails unseen in an update](a-threads-coroutine-fails-unseen-in-an-update.md) | Open. asyncio reads the error to pass it on. |
 | [An imported logging function cost a script its save](an-imported-logger-cost-a-script-its-save.md) | A library's function is judged by its name, however it was imported. |
 | [A third check of 0.8.0](a-third-check-of-0.8.md) | Fourteen finds, and 31 more in their fixes. |
+| [A global that a function had set met newer code](a-configured-global-met-new-code.md) | The comparison of a sent module's globals excused those that its functions assign |
+| [A tensor's gradient stays behind](gradients-stay-behind.md) | Open: both ways to change it break programs that follow the manual |
+| [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |

@@ -109,7 +109,10 @@ def test_metrics_count_a_lease_that_lapses(host):
     with running([sys.executable, "-c", program]) as controller:
         controller.stdout.readline()
         with paused(controller.pid):
-            becomes(host, launches_total=1, lapsed_leases_total=1)
+            try:
+                becomes(host, launches_total=1, lapsed_leases_total=1)
+            finally:
+                assert controller.poll() is None, "a controller's death ends its lease without a lapse"
 
 
 def test_metrics_count_a_failed_launch(host):

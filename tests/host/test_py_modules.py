@@ -354,10 +354,9 @@ def test_a_damaged_archive_is_not_unpacked(tmp_path):
 )
 def test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed(value, read, write):
     source = f"""
-        SCALE, offset, DATA = {value}, 0, __file__ + '.data'
+        SCALE, DATA = {value}, __file__ + '.data'
         def scaled(x): return x * {read}
         def unscaler():
-            global offset
             offset = 1
             return lambda x: scaled(x) // {read} + offset * bool(DATA)
     """
@@ -370,6 +369,26 @@ def test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed(value, re
             with pytest.raises(oarlock.CommandError, match=r"sent\.SCALE, which differs .* Reload it"):
                 second.call(unscale, 5).get()
             assert second.call(importlib.reload(old).unscaler(), 5).get() == 6
+
+
+def test_a_lambda_of_older_code_is_refused_if_a_function_sets_its_global_otherwise(write):
+    source = """
+        def configure():
+            global SCALE
+            SCALE = {}
+        configure()
+        def unscale(x): return x / SCALE
+        def round_trip(): return lambda x: unscale(x * SCALE)
+    """
+    write("sent.py", source.format(2))
+    round_trip = (old := importlib.import_module("sent")).round_trip()
+    with oarlock.Session(1, py_modules=[old]) as first:
+        assert first.call(round_trip, 7).get() == 7
+        write("sent.py", source.format(200))
+        with first.restart() as second:
+            with pytest.raises(oarlock.CommandError, match=r"sent\.SCALE, which differs .* Reload it"):
+                second.call(round_trip, 7).get()
+            assert second.call(importlib.reload(old).round_trip(), 7).get() == 7
 
 
 MODEL = """

@@ -20,7 +20,7 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from oarlock._codec.likeness import description, meaning
-from oarlock._compat.bytecode import nested_code, variables_of
+from oarlock._compat.bytecode import nested_code
 from oarlock._compat.classes import annotations_of
 from oarlock._os import first_import
 from oarlock._os.file_changes import has_changed_since
@@ -123,10 +123,10 @@ def check_code(code: CodeType, module_globals: dict[str, Any]) -> None:
 
 
 def check_globals(copy: dict[str, Any], values: dict[str, Any]) -> None:
-    """Raises if `values` differ from a received module's own, but for those that its functions assign."""
+    """Raises if `values` differ from a received module's own."""
     if values and is_within(module := copy["__name__"], received):
         own = vars(importlib.import_module(module))
-        for name in (values.keys() & own.keys()) - _assigned_in(module):
+        for name in values.keys() & own.keys():
             if values[name] is not own[name] and not _is_alike(values[name], own[name]):
                 raise TypeError(
                     f"a function brings the sender's {module}.{name}, which differs from this worker's. "
@@ -139,12 +139,6 @@ def _is_alike(senders: Any, own: Any) -> bool:
     if type(senders) is type(own) and isinstance(own, str | PurePath) and str(own).startswith((*folders,)):
         return any(str(senders).endswith(str(own).removeprefix(each)) for each in folders)
     return description(senders) == description(own)
-
-
-@functools.cache
-def _assigned_in(module: str) -> frozenset[str]:
-    functions = (each for each in _meanings_in(module, 0) if each.co_name != "<module>")
-    return frozenset(name for each in functions for name in variables_of(each)[1])
 
 
 @functools.cache
