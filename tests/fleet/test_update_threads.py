@@ -76,7 +76,26 @@ def test_a_thread_may_run_a_coroutine_on_an_updates_loop():
         assert ask(supervisor) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="asyncio reads the error to pass it on")
+def test_an_update_succeeds_if_it_reads_the_error_of_a_coroutine_that_a_thread_ran(tmp_path):
+    async def fn(model):
+        def load():
+            loading = model.session.aio.load_checkpoint(tmp_path / "absent.safetensors")
+            return asyncio.run_coroutine_threadsafe(loading, loop)
+
+        def read_both_ways():
+            assert load().exception(30)
+            with pytest.raises(Exception, match="absent"):
+                load().result(30)
+
+        loop = asyncio.get_running_loop()
+        await asyncio.to_thread(read_both_ways)
+        with pytest.raises(Exception, match="absent"):
+            await asyncio.wrap_future(load())
+
+    with oarlock.Supervisor(Model, 1) as supervisor:
+        supervisor.update(fn)
+
+
 def test_an_update_fails_for_the_unread_error_of_a_coroutine_that_a_thread_ran(tmp_path):
     async def fn(model):
         loading = model.session.aio.load_checkpoint(tmp_path / "absent.safetensors")

@@ -14,14 +14,24 @@ from typing import Any
 _WAKE_NOBODY = "_call_check_cancel", "_discard_awaited_by"
 _SUSPENDED = "coroutine", "generator", "async_generator"
 _SETTLES_A_COPY = "_chain_future.<locals>._call_set_state"
+_STARTS_FOR_A_THREAD = "run_coroutine_threadsafe.<locals>.callback"
+
+
+def _variable_of(callback: object, qualified_name: str, variable: str) -> Any:
+    if type(callback) is types.FunctionType and callback.__qualname__ == qualified_name:
+        cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
+        return cells[variable].cell_contents if variable in cells else None
+    return None
 
 
 def asyncio_copy_made_by(callback: object) -> Any:
     """The future that `asyncio.wrap_future` returns, if this is the callback that settles it. Else None."""
-    if type(callback) is types.FunctionType and callback.__qualname__ == _SETTLES_A_COPY:
-        cells = dict(zip(callback.__code__.co_freevars, callback.__closure__ or (), strict=True))
-        return cells["destination"].cell_contents
-    return None
+    return _variable_of(callback, _SETTLES_A_COPY, "destination")
+
+
+def threadsafe_future_of(callback: object) -> Any:
+    """The future that `run_coroutine_threadsafe` returns, if this callback starts its task. Else None."""
+    return _variable_of(callback, _STARTS_FOR_A_THREAD, "future")
 
 
 def is_awaited_in_vain(future: Any) -> bool:

@@ -9,6 +9,7 @@ import threading
 import traceback
 import weakref
 from collections.abc import Coroutine, Iterable
+from concurrent.futures import Future
 from functools import partial
 from types import FrameType
 from typing import Any
@@ -19,6 +20,7 @@ from oarlock._compat.asyncio_futures import (
     is_cancelled_over_an_error,
     outermost_frame,
     peek_at_error,
+    threadsafe_future_of,
     waiting_frames,
 )
 from oarlock._controller.commands.aio import AsyncWorkers
@@ -35,6 +37,31 @@ def _is_oarlocks(error: BaseException) -> bool:
     return isinstance(error, OarlockError) or any(each.startswith("oarlock.") for each in modules)
 
 
+class _ThreadsFuture(Future[Any]):
+    """What `run_coroutine_threadsafe` returns. asyncio reads its task's error only to put it here."""
+
+    unread: dict[int, BaseException | None]
+
+    def set_exception(self, exception: BaseException | None) -> None:
+        self.unread[id(exception)] = exception
+        super().set_exception(exception)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        self.unread.pop(id(error := super().exception(timeout)), None)
+        return error
+
+    def result(self, timeout: float | None = None) -> Any:
+        try:
+            return super().result(timeout)
+        except BaseException as error:
+            self.unread.pop(id(error), None)
+            # Without this frame, so that the program's own error does not pass for Oarlock's.
+            error.__traceback__ = error.__traceback__ and error.__traceback__.tb_next
+            raise
+        finally:
+            del self  # The traceback would make a cycle.
+
+
 class _Loop(asyncio.SelectorEventLoop):
     """It keeps no future alive, since a result may be a whole shard."""
 
@@ -42,6 +69,7 @@ class _Loop(asyncio.SelectorEventLoop):
         self._catches, catches.loops_thread = catches, threading.current_thread()
         self._futures = weakref.WeakSet[asyncio.Future[Any]]()
         self._dropped_errors: list[BaseException] = []
+        self._unread_by_threads: dict[int, BaseException | None] = {}
         super().__init__()
 
     def create_future(self) -> asyncio.Future[Any]:
@@ -56,6 +84,11 @@ class _Loop(asyncio.SelectorEventLoop):
     def call_soon(self, callback: Any, *arguments: Any, context: Any = None) -> asyncio.Handle:  # type: ignore[override]
         """Every task's steps come here, however it was made."""
         return super().call_soon(self._call, callback, *arguments, context=context)
+
+    def call_soon_threadsafe(self, callback: Any, *arguments: Any, context: Any = None) -> asyncio.Handle:  # type: ignore[override]
+        if type(future := threadsafe_future_of(callback)) is Future:
+            vars(future)["unread"], future.__class__ = self._unread_by_threads, _ThreadsFuture
+        return super().call_soon_threadsafe(callback, *arguments, context=context)
 
     def _call(self, callback: Any, *arguments: Any) -> None:
         if asyncio.isfuture(future := future_behind(callback)) and future.get_loop() is self:
@@ -98,6 +131,7 @@ class _Loop(asyncio.SelectorEventLoop):
 
     def unread_errors(self) -> list[BaseException]:
         kept = [each.exception() for each in self._futures if has_unread_error(each)]
+        kept += self._unread_by_threads.copy().values()
         # A gather holds its child's cancellation as an error.
         return [each for each in (*self._dropped_errors, *kept) if isinstance(each, Exception)]
 
