@@ -228,3 +228,10 @@ def test_only_an_orderly_close_passes_for_a_supervisors_death(is_reset):
         run_until(lambda: not stream.fds)
     holds.expire(time.monotonic() + 3600)
     assert bool(holds.by_id) == is_reset
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the loss of its host")
+def test_a_supervisors_claim_outlasts_a_silence_of_over_a_day(monkeypatch):
+    fleet = Fleet(monkeypatch, copies=1)
+    fleet["a:1"].renew("save", "update", 0)
+    assert fleet.holders_at(25 * 3600)

@@ -103,3 +103,10 @@ def test_a_handle_of_a_later_format_is_refused_with_the_remedy(local, monkeypatc
         pickled = pickle.dumps(saved)
     with pytest.raises(ValueError, match="upgrade this program"):
         pickle.loads(pickled)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no address to ask")
+def test_a_program_that_knows_no_live_host_renews_a_moved_value(agents, moved):
+    saved, old, _ = moved
+    agents.stop(old)
+    assert is_renewed_by_a_stranger(saved)

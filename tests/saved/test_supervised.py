@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -73,3 +74,34 @@ def test_updates_share_their_connections_to_a_holder():
         for _ in range(30):
             supervisor.update(lambda session: session.restore(saved))
         assert len(os.listdir("/proc/self/fd")) < before + 15
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="they have the last copies")
+def test_all_agents_can_stop_at_once_while_a_supervisor_keeps_released_weights(agents):
+    with oarlock.Supervisor(lambda session: session, 1, hosts=agents.add(2)) as supervisor:
+        saved = save(supervisor.current(), 1)
+        supervisor.update(lambda session: session.restore(saved))
+        saved.release().result(60)
+        for agent in agents.processes.values():
+            agent.terminate()
+        for agent in agents.processes.values():
+            agent.wait(6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an update uses the supervisor's claim")
+def test_set_up_can_restore_a_released_value_that_the_latest_update_keeps():
+    def set_up(session):
+        for saved in latest:
+            try:
+                session.restore(saved)
+            except oarlock.Unavailable as error:
+                errors.append(error)
+        return session
+
+    latest, errors = [], []
+    with oarlock.Supervisor(set_up, 1) as supervisor:
+        latest.append(saved := save(supervisor.current(), 1))
+        supervisor.update(lambda session: session.restore(saved))
+        saved.release().result(60)
+        after_a_fault(supervisor, supervisor.current())
+    assert not errors
