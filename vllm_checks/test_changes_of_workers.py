@@ -66,6 +66,7 @@ def preempt(server, pids):
     [
         (kill, "request", {"structured_outputs": {"regex": r"A[a-z ]+\d[A-Z ]{9}[a-z ]+!{999}"}}),
         (preempt, "request", {}),
+        (preempt, "row", {}),
         (poison, "row", {}),
     ],
 )
@@ -109,13 +110,16 @@ def test_a_grammar_that_had_ended_begins_again_with_its_request():
         "--structured-outputs-config.backend=guidance",
     )
     request = {"vllm_xargs": {"remember": "request"}, "structured_outputs": {"regex": r"\d{3}"}}
-    with Server(GPT2, 1, *FLAGS, *flags, OMP_NUM_THREADS="1", PYTHONPATH=os.getcwd()) as server:
+    env = {"OMP_NUM_THREADS": "1", "PYTHONPATH": os.getcwd(), "VLLM_SERVER_DEV_MODE": "1"}
+    with Server(GPT2, 1, *FLAGS, *flags, **env) as server:
         (pids,), tokens = server.ready().sessions(1), []
         expected = server.tokens("Hello", COUNT, **request)
         for token in server.stream("Hello", COUNT, **request):
             tokens.append(token)
             if len(tokens) == 10:
                 kill(server, pids)
+            elif len(tokens) == 30:
+                preempt(server, pids)  # With only adapters, that begins nothing again.
         assert tokens == expected and server.log.count("Requests now run") == 2
 
 

@@ -27,7 +27,9 @@ class Replays:
     def __init__(self, config: Any, new_grammar: Callable[[Any], Any]) -> None:
         self._new_grammar = new_grammar
         named = tuple(config.model_config.logits_processors or ())
-        self.are_needed = bool(cached_load_custom_logitsprocs(named))  # It adds the installed plugins.
+        kinds = cached_load_custom_logitsprocs(named)  # It adds the installed plugins.
+        self.are_needed = bool(kinds)
+        self.follow_preemptions = not all(issubclass(each, AdapterLogitsProcessor) for each in kinds)
         self._sent = WeakKeyDictionary[Any, list[int]]()
         self._began_after_reasoning = WeakKeyDictionary[Any, bool | None]()
 

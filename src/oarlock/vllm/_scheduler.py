@@ -50,6 +50,10 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         """Without workers, steps are empty. So the engine still hears of aborts and signals."""
         if not self._has_workers:
             return SchedulerOutput.make_empty()
+        if self._replays.follow_preemptions:
+            for request in self.requests.values():
+                if request.status == RequestStatus.PREEMPTED:
+                    self._rewind(request)
         step = self._schedule_a_suspect(*args, **kwargs) or super().schedule(*args, **kwargs)
         if moved := self._unknown_to_workers & step.scheduled_cached_reqs.resumed_req_ids:
             self._unknown_to_workers -= moved
@@ -87,12 +91,15 @@ class Scheduler(scheduler.Scheduler):  # type: ignore[misc]
         return step
 
     def _rewind_all_but(self, chosen: list[Any]) -> None:
-        """A processor may forget a request that leaves the batch."""
         for request in [each for each in self.running if each not in chosen]:
             self.running.remove(request)
             self._preempt_request(request, time.monotonic())
-            self._replays.rewind(request)
-            self.finished_req_ids.add(request.request_id)  # Only the workers hear this.
+            self._rewind(request)
+
+    def _rewind(self, request: Any) -> None:
+        """A processor may forget a request that leaves the batch."""
+        self._replays.rewind(request)
+        self.finished_req_ids.add(request.request_id)  # Only the workers hear this.
 
     def update_from_output(self, step: Any, output: Any) -> Any:
         if output is LOST and self._has_workers:
