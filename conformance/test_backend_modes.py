@@ -8,6 +8,7 @@ import test_backend_against_gloo as against
 import torch
 import torch.distributed as dist
 from torch.distributed.tensor.debug import CommDebugMode
+from torch.fx.experimental.proxy_tensor import make_fx
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
@@ -84,3 +85,12 @@ def checkpointed_gradient():
 
 def test_selective_checkpointing_does_not_repeat_a_sum_that_it_has_kept(torch_session):
     assert torch_session.call(checkpointed_gradient).gather() == [2 * 4] * 4
+
+
+def traced_barrier():
+    return make_fx(lambda x: dist.barrier() or x + 1)(torch.ones(1)).code
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a barrier does not go through the dispatcher")
+def test_a_traced_graph_keeps_its_barrier(torch_session):
+    assert all("c10d.barrier" in each for each in torch_session.call(traced_barrier).gather())

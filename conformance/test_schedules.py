@@ -42,3 +42,24 @@ def test_the_step_after_a_bad_one_has_its_own_losses_and_gradients(session, kind
     with pytest.raises(oarlock.CommandError, match="failed to run forward"):
         step([9, 9, 9, 9, 9, 9, 9, 10])
     assert step(range(8)) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="torch adds each microbatch's gradients in place"
+)
+def test_a_bad_step_leaves_no_gradients(session):
+    def build():
+        layer = torch.nn.Linear(4, 4) if dist.get_rank() else torch.nn.Embedding(10, 4)
+        stage = pipelining.PipelineStage(layer, dist.get_rank(), 2, torch.device("cpu"))
+        schedule = pipelining.Schedule1F1B(stage, 4, loss_fn=lambda y, _: y.square().sum())
+        return schedule, layer
+
+    def step(pipeline, x):
+        pipeline[0].step(target=x) if dist.get_rank() else pipeline[0].step(x)
+
+    pipeline = session.call(build)
+    with session.step():
+        result = session.call(step, pipeline, torch.tensor([9] * 7 + [10]))
+    with pytest.raises(oarlock.CommandError, match="failed to run forward"):
+        result.gather()
+    assert session.call(lambda each: each[1].weight.grad is None, pipeline).get()

@@ -691,6 +691,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A logits processor saw the pieces of a prompt](a-processor-saw-the-pieces-of-a-prompt.md) | It now has a batch of its own. |
 | [A grammar stayed ended when its request began again](a-grammar-stayed-ended.md) | A replay gets a new one. |
 | [What a script printed without its relay was not counted](output-without-a-relay-was-not-counted.md) | The agent counts it. |
+| [A preemption made a processor forget a request](a-preemption-reset-a-processor.md) | That request begins again too. |
+| [Two silent caveats of the torch backend](two-silent-caveats-of-the-torch-backend.md) | Open: a failed step's gradients, and a traced barrier. |
 | [A successful job killed the compressor that had its results](a-successful-job-killed-its-compressor.md) | It waits 30 s, and names what it kills. |
 | [A script waited for the runtime's threads](a-script-waited-for-the-runtimes-threads.md) | `threading` no longer lists them to it. |
 | [Where scripts still differ from torchrun](where-scripts-still-differ-from-torchrun.md) | Open, with the reason for each. |

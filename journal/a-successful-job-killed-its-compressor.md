@@ -18,6 +18,7 @@ So whatever began later, and outlives its host's ranks, now also gets the time a
 **Cost.** A job that leaves a server running ends 30 s later. Forks get the time too, so `os._exit(0)` beside a process pool can cost as much.
 
 **Open.** That check also found that a signal during the wait is not passed on. The command sends none once the generation has ended, and the relay chooses its programs only once.
-It was not attempted. Before the fix such a program got no signal either, and no time. `test_a_program_that_a_successful_job_awaits_gets_the_commands_signal` is an expected failure.
+It is left because passing it on would lose data: `xz` catches SIGTERM and SIGINT only to give up, and it is what the wait is for. torchrun has exited by then, and signals nothing.
+Before the fix such a program got no signal either, and no time. `test_a_program_that_a_successful_job_awaits_gets_the_commands_signal` is an expected failure.
 
 **Tests.** `test_a_successful_job_lets_a_program_finish_with_its_results` and `test_a_successful_job_names_a_program_that_it_kills`.

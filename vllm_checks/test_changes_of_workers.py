@@ -104,6 +104,18 @@ def test_a_processor_of_the_whole_batch_follows_requests_that_come_and_go(server
         assert list(pool.map(ask, range(24))) == list(map(ask, range(24)))
 
 
+def test_a_processor_of_the_whole_batch_keeps_its_state_when_the_cache_is_full():
+    def ask(first):
+        return server.tokens(list(range(first, first + 90)), 120, vllm_xargs={"remember": "row"})
+
+    flags = "--max-model-len=256", "--block-size=128", "--num-gpu-blocks-override=4"
+    processor = "--logits-processors=vllm_checks.poison:RememberingRows"
+    with Server(GPT2, 1, *FLAGS, *flags, processor, OMP_NUM_THREADS="1", PYTHONPATH=os.getcwd()) as server:
+        server.ready()
+        with ThreadPoolExecutor(3) as pool:
+            assert list(pool.map(ask, range(3))) == list(map(ask, range(3)))
+
+
 def test_a_grammar_that_had_ended_begins_again_with_its_request():
     flags = (
         "--logits-processors=vllm_checks.poison:Remembering",
