@@ -804,6 +804,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Queued `aio` sums used half a swap](queued-aio-sums-used-half-a-swap.md) | The word that an error has been seen went behind a depth's line, but ahead of the `aio` calls that were still being pushed. |
 | [Small sessions starved `replace` and a drain](small-sessions-starve-a-replacement.md) | A successor keeps its place in line between attempts. |
 | [The large runs' faults on one machine](the-large-runs-faults-on-one-machine.md) | What false moves, long steps and failed wide starts looked like with 18 to 72 agents. |
+| [Healthy overload on 0.8.0](healthy-overload-on-0.8.md) | Twenty minutes ended no generation and moved no replica. A gap to 0.7.0 did not repeat. |
 | [A search gave up while it was finding room](a-search-gave-up-while-it-found-room.md) | It goes on while any of the last 256 hosts had free slots. |
 | [What `current()` cannot tell a supervisor](requests-outside-a-block.md) | Why two pauses, an update's pool and a trial's size stay open. |
 | [Slow hosts that are not left](slow-hosts-that-are-not-left.md) | Their figures are those of healthy, unequal work. |

@@ -4,7 +4,7 @@ Both ran once at 8b8816b, on a loaded machine.
 
 ## Scripts that earlier versions got wrong
 
-6 of 253 failed, and none for a new bug. Three others need Python 3.14, conda's Python or torch 2.14, which this run did not use, so their passes prove nothing.
+6 of 253 failed, and none for a new bug. The same six failed with the source of 0de9f0e. Three others need Python 3.14, conda's Python or torch 2.14, which this run did not use, so their passes prove nothing.
 
 | Script | Judgement |
 |---|---|

@@ -15,7 +15,7 @@ None of the ten had a move, an unused replacement, an error or a wrong answer. S
 | 8; 20,000 | 0.8; 0.4 | 3.2; 16 s | 9.6; 26 s |
 | The same | 1.0; 0.4 | 0.6; 10 s | 8.0; 13 s |
 
-Overload alone thus gives steps of over 8 s with no error. 0.8.0 fell further behind in both overloaded pairs. The other work varied, so these runs cannot say why.
+Overload alone thus gives steps of over 8 s with no error. 0.8.0 fell further behind in both overloaded pairs. The other work varied, so these runs cannot say why. The gap [did not repeat](healthy-overload-on-0.8.md).
 
 **Sessions that were counted as struck.** A replacement that was never used had no time of leaving, so the benchmark took it to be live for ever. It now counts only generations that answered or failed, and no session that served throughout. The test is `test_a_session_is_not_struck_by_the_loss_of_a_replacement_that_it_never_used`.
 

@@ -94,4 +94,4 @@ Only the failed import is outside the noise, though another stream's result was 
 | Its p99, ms. No step failed. | 30, 31, 31 | 29, 28, 37 |
 | Four local sessions of 8 workers on 6 cores: the worst median, ms | 21, 17, 23 | 18, 15, 18 |
 
-The last row was to follow up [two overloaded runs](the-large-runs-faults-on-one-machine.md) in which 0.8.0 fell further behind. Neither version fell behind here, so that question stays open.
+The last row was to follow up [two overloaded runs](the-large-runs-faults-on-one-machine.md) in which 0.8.0 fell further behind. Neither version fell behind here. In [later runs](healthy-overload-on-0.8.md), both did, by like amounts.
