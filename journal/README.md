@@ -838,6 +838,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A global object that held its class's default was refused](a-global-object-with-its-classs-default-was-refused.md) | The list now arrives as one, at any depth in a variable. |
 | [A sent model returned no hidden states](a-sent-model-returned-no-hidden-states.md) | transformers registers a class only when it builds one. |
 | [A thread's coroutine failed unseen in an update](a-threads-coroutine-fails-unseen-in-an-update.md) | asyncio read the error to pass it on. |
+| [The promises of 0.7.0 in 0.8.0's manual](the-promises-of-0.7-in-0.8.md) | What became of 23 that were weaker, and five more open bugs. |
 | [An imported logging function cost a script its save](an-imported-logger-cost-a-script-its-save.md) | A library's function is judged by its name, however it was imported. |
 | [A third check of 0.8.0](a-third-check-of-0.8.md) | Fourteen finds, and 31 more in their fixes. |
 | [A global that a function had set met newer code](a-configured-global-met-new-code.md) | The comparison of a sent module's globals excused those that its functions assign |

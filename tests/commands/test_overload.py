@@ -224,3 +224,60 @@ def test_busy_covers_a_change_that_has_had_to_wait(gate):
             total = session.call(lambda: oarlock.allreduce(Model.weight).item())
         gate.open()
         assert total.get() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal needs a place in the line")
+def test_a_call_whose_change_waits_expires_on_time(gate):
+    def request():
+        with stream.deadline(0.1), contextlib.suppress(oarlock.Expired):
+            stream.call(cls.apply, model).get()
+
+    cls, set_factor = scaler()
+    set_factor([1])
+    with oarlock.Session(1) as session, ThreadPoolExecutor() as pool:
+        stream, model = session.stream(depth=2), session.call(cls)
+        session.send(gate.wait)
+        set_factor([2])
+        on_time = wait([pool.submit(request)], 2).done
+        gate.open()
+    assert on_time
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: a push that has begun gets 0.25 s")
+def test_an_aio_push_keeps_a_short_deadline(gate):
+    async def request(session):
+        with session.deadline(0.01):
+            return await session.aio.call(len, PUSHED)
+
+    with oarlock.Session(1, depth=2) as session:
+        gate.open()
+        session.send(lambda: gate.wait() or hold_the_gil(2))
+        until(lambda: gate.reached)
+        time.sleep(0.5)
+        began_s = time.monotonic()
+        with contextlib.suppress(oarlock.Expired):
+            asyncio.run(request(session)).get()
+            raise AssertionError("it did not expire")
+        assert time.monotonic() - began_s < 0.25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step's rest may be behind them")
+def test_aio_calls_keep_to_the_lines_limit_while_a_step_is_open(gate):
+    async def main(session):
+        between = asyncio.Event()
+
+        async def other():
+            await between.wait()
+            await session.aio.send(len, PUSHED)
+
+        others = [asyncio.create_task(other()) for _ in range(12)]
+        async with session.step():
+            await session.aio.send(gate.wait)
+            between.set()
+            _, held_back = await asyncio.wait(others, timeout=30)
+        gate.open()
+        await asyncio.gather(*others)
+        return held_back
+
+    with oarlock.Session(1, depth=1) as session:
+        assert asyncio.run(main(session))

@@ -280,3 +280,15 @@ def test_a_request_that_a_method_reads_as_a_variable_may_fail_on_one_rank(option
                 answer = session.call(Model.run, model).fetch(1)
             answers.append(answer.exception().type_name if answer.exception() else answer.result())
     assert answers == [2, "ValueError", 6]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows where such a request ends")
+def test_an_update_does_not_come_between_stages_that_are_in_no_block():
+    def swap(pipeline):
+        pipeline.stream.send(setattr, pipeline.model, "weight", 100)
+
+    with oarlock.Supervisor(lambda session: Pipeline(session, session), 2) as supervisor:
+        (pipeline := supervisor.current()).first()
+        with ThreadPoolExecutor(1) as other:
+            other.submit(supervisor.update, swap).result(60)
+        assert pipeline.last().get() in (2, 200)

@@ -137,6 +137,13 @@ def test_that_needs_both_busy_and_a_thread_of_the_same_command(delay_s, busy_s):
             session.call(relay_a_threads_value, delay_s, busy_s).get(timeout_s=rig.PROMISE_S)
 
 
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the thread could still send")
+def test_a_thread_that_never_sends_hides_no_cycle_inside_busy():
+    with oarlock.Session(2, stall_timeout_s=2) as session, pytest.raises(oarlock.WorkerStuck, match="cycle"):
+        session.call(relay_a_threads_value, 600, 60).get(timeout_s=rig.PROMISE_S)
+
+
 def wait_through(way, job):
     if way == "join":
         (thread := threading.Thread(target=job)).start()
