@@ -20,5 +20,5 @@ The command asks the agent of each host that it has not heard from, and restarts
 But the worker's own limit ran from the verdict, at 5 s. It now begins anew at the relay's death, as the agent's and the template's do. Reading the pipe earlier would discard output that a relay which resumes could still send.
 A script that never exits is killed 5 s later there. The test is `test_a_frozen_relay_takes_none_of_a_scripts_time_to_save`.
 
-**Open.** If the command itself is signalled while a relay is frozen, that host's scripts hear of it 6 s late, and are killed 30 s after the command's signal. That is the same test's expected failure.
-It was left because it takes two faults at once, and a scheduler that sent the signal would by default kill the job at that time too.
+**A signal as well.** If the command itself was signalled while a relay was frozen, that host's scripts heard of it 6 s late, and were killed 30 s after the command's signal.
+After the loss of a host or the store, the command now adds the time that an agent takes to give up on a relay. Such a stop can take that much longer. It is the same test's second case, which failed before.

@@ -75,13 +75,8 @@ def test_scripts_have_time_to_save_after_the_loss_of_their_relay(tmp_path, fault
     assert saves(tmp_path, source, strike_relay) == ["saved0", "saved1"]
 
 
-SIGNALLED_LATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the relay passes the signal on"
-)
-
-
 @pytest.mark.long
-@pytest.mark.parametrize("is_stopped", [False, pytest.param(True, marks=SIGNALLED_LATE)])
+@pytest.mark.parametrize("is_stopped", [False, True])
 def test_a_frozen_relay_takes_none_of_a_scripts_time_to_save(tmp_path, is_stopped):
     def freeze_relay(command):
         os.kill(named(command.pid, "oarlock-relay"), signal.SIGSTOP)

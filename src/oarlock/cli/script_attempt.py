@@ -144,6 +144,8 @@ class Attempt:
             lambda: output.is_finished or ranks <= set(output.exit_codes), SCRIPT_EXIT_S + KILL_AFTER_S
         )
         unheard = [node for node in spec.nodes if alive.intersection(node.ranks) - set(output.exit_codes)]
+        if isinstance(ending, HostLost | StoreLost):  # Behind a frozen relay, scripts get a signal late.
+            self._stop.kill_at += ORPHAN_S
         self._wait(lambda: not any(map(self._has_scripts, unheard)), ORPHAN_S + SCRIPT_EXIT_S)
         for rank in sorted(ranks):
             if (code := output.exit_codes.get(rank)) is None:
