@@ -644,7 +644,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A cut that healed host by host lost a supervisor's weights](a-cut-that-healed-host-by-host-lost-weights.md) | A renewal released the long claim, and that news travelled without the short one. |
 | [An update during a cut pinned the old weights](an-update-during-a-cut-pinned-old-weights.md) | Their release was forgotten before the cut holder returned. |
 | [A busy program's death pinned its weights](a-busy-programs-death-pinned-its-weights.md) | Its connections were reset, which did not pass for a death. |
-| [What still ends or pins a saved value](what-still-ends-or-pins-a-saved-value.md) | Open: a renewer with no live host, a day's silence, a stop of all agents, and `set_up` after a release. |
+| [What still ends or pins a saved value](what-still-ends-or-pins-a-saved-value.md) | Open: a renewer with no live host, a day's silence, and a stop of all agents. |
+| [`set_up` could not restore a kept value](set-up-could-not-restore-a-kept-value.md) | It asked under a claim that had been released. |
 | [A replacement host never got its copy back](a-replacement-host-never-got-its-copy-back.md) | Only the drained host and its successors knew what `--to` had allowed. |
 | [A failed save was kept after a cut](a-failed-save-was-kept-after-a-cut.md) | Its release was sent once, into the cut. |
 | [A whole value stayed reported as lost](a-whole-value-stayed-reported-as-lost.md) | One missed search forgot where its part had been. |

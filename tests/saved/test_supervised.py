@@ -88,7 +88,6 @@ def test_all_agents_can_stop_at_once_while_a_supervisor_keeps_released_weights(a
             agent.wait(6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an update uses the supervisor's claim")
 def test_set_up_can_restore_a_released_value_that_the_latest_update_keeps():
     def set_up(session):
         for saved in latest:

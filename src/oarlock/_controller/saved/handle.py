@@ -145,6 +145,9 @@ class Claim:
     )
     _is_closed: bool = False
 
+    def has(self, saved: object) -> bool:
+        return saved in self._claimed and not self._is_closed
+
     def add(self, saved: Saved, secret: bytes) -> None:
         """The caller makes the first renewal."""
         is_new, self._claimed[saved] = saved not in self._claimed, secret

@@ -101,7 +101,7 @@ class Restore:
         self._failures: dict[str, Failing] = {}
         self._is_searching = True
         self._untold: list[tuple[str, str, Failing]] = []
-        self._claim, self._renewed_s = self._saves.callers_claim(), self._called_s
+        self._claim, self._renewed_s = self._saves.callers_claim(saved), self._called_s
         if claim := self._claim:
             claim.add(saved, self._generation.secret)
 

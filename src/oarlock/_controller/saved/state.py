@@ -22,8 +22,8 @@ class Saves:
         self.generation = generation
         self.home: Callable[[], str] = str
         """Gives the only host that is to hold its values, if there is such a one."""
-        self.callers_claim: Callable[[], Claim | None] = lambda: None
-        """An update's claim gets all that its function restores."""
+        self.callers_claim: Callable[[object], Claim | None] = lambda _: None
+        """An update's claim gets all that its function restores, and serves a `set_up` that wants those."""
         self.threads = {is_large: Pool(_AT_ONCE, PUSH_THREAD) for is_large in (False, True)}
         self.sources = SourceRecord()
         self._fleet: Fleet | None = None

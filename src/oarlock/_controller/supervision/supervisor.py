@@ -59,6 +59,18 @@ def _metered(set_up: Callable[[Session], _T], count: Callable[[], Replicas | Non
     return set_up(session)
 
 
+def _with_kept_values(set_up: Callable[[Session], _T], roster: Roster[_T], session: Session) -> _T:
+    """`set_up` may restore what the latest update keeps, though its saver has released it."""
+    saves = session._streams.pusher.saves
+    saves.callers_claim = lambda saved: (
+        latest.claim if (latest := roster.latest) and latest.claim.has(saved) else None
+    )
+    try:
+        return set_up(session)
+    finally:
+        saves.callers_claim = lambda _: None
+
+
 class Supervisor(Generic[_T]):
     """Runs `set_up(session)` once in each generation of `Session(workers, **options)`. Thread-safe.
 
@@ -88,6 +100,7 @@ class Supervisor(Generic[_T]):
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
         self._roster = roster = Roster[_T](_checked_replicas(replicas), standby)
         self._id = secrets.token_hex(8)
+        set_up = partial(_with_kept_values, set_up, roster)
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
         self._builder = Builder(set_up, on_failure, workers, options, roster.is_awaited)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)

@@ -80,11 +80,11 @@ def apply(update: Update, session: Session, value: object) -> None:
     try:
         # An exclusive block is one change already, and leaves out the requests that wait for it to end.
         with contextlib.nullcontext() if has_requests else session._as_one_change():
-            streams.pusher.saves.callers_claim = lambda: (
+            streams.pusher.saves.callers_claim = lambda _: (
                 update.claim if is_in_fn() or not has_requests else None
             )
             copy_context().run(call)
-            streams.pusher.saves.callers_claim = lambda: None
+            streams.pusher.saves.callers_claim = lambda _: None
         streams.fetches.drain(streams.sequencers())
         session._generation.check()
         with results.lock:
