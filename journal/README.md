@@ -845,3 +845,5 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A global that a function had set met newer code](a-configured-global-met-new-code.md) | The comparison of a sent module's globals excused those that its functions assign |
 | [A tensor's gradient stays behind](gradients-stay-behind.md) | Open: both ways to change it break programs that follow the manual |
 | [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |
+| [An old lambda brings a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Open: closures, defaults and globals that a worker lacks are not compared |
+| [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Open: only Oarlock's unread errors fail an update |

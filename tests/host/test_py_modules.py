@@ -391,6 +391,39 @@ def test_a_lambda_of_older_code_is_refused_if_a_function_sets_its_global_otherwi
             assert second.call(importlib.reload(old).round_trip(), 7).get() == 7
 
 
+UNCOMPARED = {
+    "made at its first use": """
+        def scale():
+            global SCALE
+            SCALE = {}
+            return SCALE
+        def unscale(x): return x / scale()
+        def round_trip():
+            scale()
+            return lambda x: unscale(x * SCALE)
+    """,
+    "in a closure": """
+        SCALE = {}
+        def scaler(by): return lambda x: x * by
+        scale = scaler(SCALE)
+        def unscale(x): return x / SCALE
+        def round_trip(): return lambda x: unscale(scale(x))
+    """,
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that value is not compared with the worker's")
+@pytest.mark.parametrize("case", UNCOMPARED)
+def test_a_lambda_of_older_code_brings_no_hidden_constant_to_new_code(case, write):
+    write("sent.py", UNCOMPARED[case].format(2))
+    round_trip = (old := importlib.import_module("sent")).round_trip()
+    with oarlock.Session(1, py_modules=[old]) as first:
+        write("sent.py", UNCOMPARED[case].format(200))
+        with first.restart() as second:
+            answer = second.call(round_trip, 7).fetch()
+            assert answer.exception() or answer.result() == 7
+
+
 MODEL = """
     from settings import SCALE
     def round_trip(): return lambda x: unscale(x * SCALE)
