@@ -12,6 +12,8 @@ Workers and the controller now share one search and its refusals. It covers the 
 
 **Open.** Installed packages' containers are not searched: every save with a marker of its own would have to walk all that they hold, or be refused.
 `test_new_workers_get_a_marker_from_an_installed_packages_table` is expected to fail.
+Searching every installed module whose text has `object()` was tried, and undone. With transformers imported, a save of a private marker took 0.3 to 0.5 s against 0.1 to 0.2 s, in single runs.
+Beside 30,000 small lists it was refused, though it is saved today. The test also still failed, which was not looked into.
 
 A further check, run by a model, found that a large table in one of the program's own modules now refuses such a save. A search that was cut short cannot show that the marker is private, so that is left:
 `test_a_private_marker_is_saved_beside_a_modules_large_table` is expected to fail.
