@@ -646,6 +646,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A busy program's death pinned its weights](a-busy-programs-death-pinned-its-weights.md) | Its connections were reset, which did not pass for a death. |
 | [What still ends or pins a saved value](what-still-ends-or-pins-a-saved-value.md) | Open: a renewer with no live host, a day's silence, and a stop of all agents. |
 | [`set_up` could not restore a kept value](set-up-could-not-restore-a-kept-value.md) | It asked under a claim that had been released. |
+| [An old agent kept a closed supervisor's weights](an-old-agent-kept-released-weights.md) | It took a claim's stand-in for a claim of its own. |
 | [A replacement host never got its copy back](a-replacement-host-never-got-its-copy-back.md) | Only the drained host and its successors knew what `--to` had allowed. |
 | [A failed save was kept after a cut](a-failed-save-was-kept-after-a-cut.md) | Its release was sent once, into the cut. |
 | [A whole value stayed reported as lost](a-whole-value-stayed-reported-as-lost.md) | One missed search forgot where its part had been. |

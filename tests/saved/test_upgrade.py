@@ -58,3 +58,16 @@ def test_values_and_their_handles_outlast_a_rolling_upgrade(agents, way):
             assert np.array_equal(session.restore(saved).get(), np.arange(2 * count))
             assert saved.release().result(PATIENCE_S)
     await_values(new or hosts, [0] * len(new or hosts))
+
+
+@pytest.mark.skipif("OARLOCK_OLD_PYTHON" not in os.environ, reason="`make upgrade` builds 0.7.0")
+def test_a_supervisors_close_frees_weights_that_have_moved_to_an_old_agent(agents):
+    (serving, holder), (old,) = agents.add(2), agents.add(1, python=os.environ["OARLOCK_OLD_PYTHON"])
+    with oarlock.Session(1, hosts=[holder]) as session:
+        saved = session.save(session.put(1)).result(60)
+    with oarlock.Supervisor(lambda session: session, 1, hosts=[serving]) as supervisor:
+        supervisor.update(lambda session: session.restore(saved))
+        saved.release().result(60)
+        cli("drain", holder, "--wait", "--to", old, check=True)
+        await_values([old], [1])
+    await_values([old], [0])

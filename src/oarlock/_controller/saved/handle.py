@@ -205,6 +205,9 @@ class Claim:
                 (value, _), (caller, forget) = self._lifelines.popitem()
                 caller.watchers.discard(forget)
                 caller.ask(Release(value._terms.id, self.id), bool)  # Later claims share the connection.
+            # To an agent of 0.7.0, the stand-in that came with a copy is a claim of its own.
+            for host in {*itertools.chain(*search.found.values())}:
+                holds_client().hosts.ask(host, secret, Release(saved._terms.id, f"{self.id}/0"), bool)
             # A holder that is cut off takes this program for paused.
             holds_client().release_on(search.errors, secret, request, STAND_IN_S)
 
