@@ -8,7 +8,7 @@
 
 **Fix.** The exception is deleted.
 
-**Cost.** Once a sent file has been edited, such a lambda is refused even if the difference is only state. The error says to pass the value as an argument.
+**Cost.** Once a sent file has been edited, such a lambda is refused even if the difference is only state. The error says to pass the value as an argument. An independent check met that with a table that a function loads, after an edit to a comment.
 `test_a_lambda_of_older_code_is_refused_if_its_globals_have_changed` relied on the exception, and now keeps that value in a closure.
 
 **Test.** `test_a_lambda_of_older_code_is_refused_if_a_function_sets_its_global_otherwise`.

@@ -16,3 +16,7 @@ No reader can do better in general: two models can have the same names, shapes a
 `test_a_rule_that_mistakes_how_tensors_are_fused_mixes_no_heads` is an expected failure for both.
 
 **Tests.** `test_a_tensor_whose_name_suggests_a_fusion_needs_a_rule_that_says_how` and `test_a_save_is_refused_if_it_would_cut_such_a_tensor_as_one`. Both failed before.
+
+**Convolutions are still open.** An independent check of this fix, run by a model, cut a `to_qkv.weight` of shape (24, 8, 1, 1) along axis 0, and mixed its heads. `refuse_unknown_fusion` takes any axis before the last two for experts, which is a guess that permits.
+It was found too late to test a fix. `test_a_bare_axis_through_a_fused_convolution_is_refused` is its expected failure.
+The same check found unfused tensors that are now refused: Qwen3-VL's `linear_fc1`, Bark's `mlp.in_proj`, Aria's `layer_norm_kv`, and stacked experts' biases. The error's remedy, `heads=`, gives their old cuts.

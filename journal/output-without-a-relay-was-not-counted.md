@@ -14,3 +14,7 @@ To show the text, the agent would need a link and a spool of its own.
 **Left.** With no agent, or for what the relay had read in its last moment, it is as with a lost host: `test_what_a_lost_host_had_printed_is_shown_or_counted`.
 
 **Tests.** `test_what_a_script_prints_after_the_loss_of_its_relay_is_shown_or_counted` and `test_all_that_scripts_print_without_a_relay_is_counted` failed before. `test_a_script_may_print_and_save_without_a_relay_while_its_agent_is_frozen` guards the save.
+
+**Still open.** An independent check of this fix, run by a model, had 64 ranks on 8 cores print about 3.3 GB after their relay was killed. In two runs, 259 MB and 43 MB were not counted.
+A script empties its own pipe once the agent has left it unemptied for 1 s, so that a frozen agent cannot block its save. No fix was tried.
+`test_output_without_a_relay_is_counted_by_an_agent_that_has_fallen_behind` is its expected failure.

@@ -10,7 +10,7 @@ import pytest
 
 from oarlock._host.containment import descendants
 from tests.host.test_run_scripts import RUN, finish, notes, start
-from tests.support.fleet import agent
+from tests.support.fleet import agent, paused
 from tests.support.processes import until
 
 AWAIT_STOP = """
@@ -381,6 +381,20 @@ def test_a_script_may_print_and_save_without_a_relay_while_its_agent_is_frozen(t
                 host.send_signal(signal.SIGCONT)
 
         assert saves(tmp_path, source, lose_both, "--hosts", host.host) == ["saved0", "saved1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a script empties a pipe that its agent leaves")
+def test_output_without_a_relay_is_counted_by_an_agent_that_has_fallen_behind(tmp_path):
+    source = AWAIT_STOP + "        print('x' * 199_999); note('printed')"
+    with (
+        agent("--slots", "2") as host,
+        start(tmp_path, source, *RUN, "-n", "2", "--hosts", host.host) as program,
+    ):
+        until(lambda: len(notes(tmp_path, "ready")) == 2, 60)
+        with paused(host.pid):
+            os.kill(named(host.pid, "oarlock-relay"), signal.SIGKILL)
+            until(lambda: len(notes(tmp_path, "printed")) == 2, 30)
+        assert "400000 bytes of the scripts' output were lost" in program.finish(60)[2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signal is passed on after the ending")

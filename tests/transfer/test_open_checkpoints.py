@@ -40,3 +40,10 @@ def test_a_rule_that_mistakes_how_tensors_are_fused_mixes_no_heads(tmp_path, nam
     (tmp_path / "model.safetensors").write_bytes(save({name: np.outer(heads, np.ones(2))}))
     with oarlock.Session(2) as session, contextlib.suppress(ValueError):
         assert session.load_checkpoint(tmp_path, {name: choice}).get(1)[name].all()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its first axis is taken for experts")
+def test_a_bare_axis_through_a_fused_convolution_is_refused(tmp_path):
+    (tmp_path / "model.safetensors").write_bytes(save({"to_qkv.weight": np.ones((24, 8, 1, 1), "f4")}))
+    with oarlock.Session(2) as session, pytest.raises(ValueError, match="may fuse"):
+        session.load_checkpoint(tmp_path, {"*": 0})
