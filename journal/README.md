@@ -848,3 +848,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |
 | [An old lambda brings a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Open: closures, defaults and globals that a worker lacks are not compared |
 | [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Open: only Oarlock's unread errors fail an update |
+| [A fourth check of 0.8.0](a-fourth-check-of-0.8.md) | What it found, and the much that it did not cover |
