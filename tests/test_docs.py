@@ -112,4 +112,5 @@ def test_the_known_issues_name_every_expected_failure_and_no_other_test():
         for source in sources
         for name in re.findall(r"(?ms)pytest\.mark\.xfail\(.*?^def (test_\w+)", source)
     }
-    assert set(re.findall(r"`(test_\w+)`", (ROOT / "README.md").read_text("utf-8"))) == marked
+    listed = "".join((ROOT / page).read_text("utf-8") for page in ("README.md", "docs/known-issues.md"))
+    assert set(re.findall(r"`(test_\w+)`", listed)) == marked

@@ -1,3 +1,3 @@
 """The version that every handshake compares."""
 
-VERSION = "0.8.0"
+VERSION = "0.9.0"
