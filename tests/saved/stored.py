@@ -1,7 +1,7 @@
 """What earlier releases stored, and a way to give it to today's agents.
 
 `format1/` has what 0.7.0 stored under Python 3.11: for each function of `stored_script.py`, the pickled
-`Saved` and the parts of two ranks. `format2/` has those of 0.8.0.
+`Saved` and the parts of two ranks. `format2/` has those of 0.8.0, also for `stored_program.py`.
 Those files must never change. To record another format, run
 `python -m tests.saved.stored FOLDER NAME...` with its release.
 """

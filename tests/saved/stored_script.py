@@ -79,6 +79,38 @@ def cut_tensors(rank, workers):
     return collections.OrderedDict(weight=torch.nn.Parameter(rows), norm=torch.ones(3, dtype=torch.float16))
 
 
+def trained(rank, workers):
+    """Since format 2. 0.8.0 left the gradients behind."""
+    import torch
+
+    torch.manual_seed(rank)
+    model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Linear(2, 2))
+    model[1].weight = model[0].weight
+    model[0].bias.role = "first"
+    with torch.no_grad():
+        for each in model.parameters():
+            each.copy_(torch.arange(each.numel()).reshape(each.shape) + rank)
+    optimizer = torch.optim.SGD(model.parameters(), 0.5, momentum=0.5)
+    model(torch.ones(2)).sum().backward()
+    optimizer.step()
+    whole = torch.arange(6.0) + rank
+    others = (
+        torch.eye(2).to_sparse(),
+        torch.ones(2, requires_grad=True),
+        torch.ones(2, dtype=torch.cfloat).conj(),
+    )
+    return {"model": model, "optimizer": optimizer, "views": (whole, whole[1::2]), "others": others}
+
+
+def cut_trained(rank, workers):
+    """Since format 2."""
+    import torch
+
+    weight = torch.nn.Parameter(torch.arange(24.0).reshape(6, 4).tensor_split(workers)[rank].clone())
+    weight.role, weight.grad = "rows", torch.ones_like(weight)
+    return {"weight": weight, "tied.weight": weight}
+
+
 def views(rank, workers):
     """Since format 2."""
     whole = np.arange(6) + rank
@@ -99,4 +131,4 @@ def nameless(rank, workers):
     return Local(), lambda: rank + 10, functools.partial(scaled, rank)
 
 
-AXES = {"cut_arrays": {"*.up": 0, "*.fused": HEADS}, "cut_tensors": {"weight": 0}}
+AXES = {"cut_arrays": {"*.up": 0, "*.fused": HEADS}, "cut_tensors": {"weight": 0}, "cut_trained": 0}

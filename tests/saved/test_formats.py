@@ -19,7 +19,7 @@ from oarlock._controller.saved.cuts import Cut, Layout
 from tests.saved import stored_script
 from tests.saved.stored import handle_of, in_script, parts_of, plant, save_bytes
 from tests.support.processes import until
-from tests.support.sessions import works
+from tests.support.sessions import run, works
 
 
 @pytest.fixture(scope="module")
@@ -96,6 +96,25 @@ def test_stored_objects_get_the_restoring_scripts_classes_and_keep_their_own_fun
         assert lines == ["(6, 9, 6)", "(6, 9, 6)", "(3, 11, 3)"]
     else:
         assert [f"Python {stored.PYTHON} cannot run" in each for each in lines] == [True] * 3
+
+
+@pytest.mark.parametrize(
+    "name", ["script_markers", "sent_markers", "module_markers", "namesakes", "shared", "functions"]
+)
+def test_a_value_of_format_2_finds_what_it_needs_in_the_next_run(fleet, name):
+    script = stored_script.__file__.replace("_script", "_program")
+    program = f"""
+        import runpy
+        try:
+            runpy.run_path({script!r}, run_name="__main__")
+        except ValueError as error:
+            print(error)
+    """
+    told = run(program, name, *fleet.hosts)
+    if name in ("shared", "functions") and sys.version_info[:2] != (3, 11):
+        assert f"Python {stored.PYTHON} cannot run" in told
+    else:
+        assert told == ""
 
 
 def test_a_quantized_layer_of_format_1_is_not_cut_inside_a_block(four):
