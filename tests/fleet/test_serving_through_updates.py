@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,10 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from oarlock._controller.supervision import retirement, scheduler
+from oarlock._controller.supervision import scheduler
 from tests.fleet.test_replicas import replicated
 from tests.fleet.test_update import Held, Model, ask, held_update, load, serving
-from tests.support import sessions as rig
 from tests.support.fleet import paused, until
 
 pytestmark = pytest.mark.usefixtures("patient_placement")
@@ -46,10 +44,10 @@ def test_a_requests_sync_cannot_take_an_updates_error():
         request.exception()
 
     with oarlock.Supervisor(Model, 2, on_error=id) as supervisor, ThreadPoolExecutor(1) as pool:
-        session, synced = supervisor.current().session, Held(lambda stream: stream)
+        session, synced = serving(supervisor).session, Held(lambda stream: stream)
         raise_unseen = (fetches := session._streams.fetches).raise_unseen
         fetches.raise_unseen = lambda stream=None: raise_unseen(synced(stream))
-        request = pool.submit(session.sync)
+        request = pool.submit(lambda: serving(supervisor).session.sync())
         assert synced.reached.wait(60)
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
             supervisor.update(fail)
@@ -61,26 +59,30 @@ def fail_on_rank_0():
 
 
 def test_a_bad_request_that_waits_for_an_update_is_no_part_of_it():
+    def bad_request():
+        with supervisor.use() as model:
+            model.session.call(fail_on_rank_0).get()
+
     with oarlock.Supervisor(Model, 2) as supervisor, ThreadPoolExecutor(2) as pool:
-        session, update = supervisor.current().session, Held(load(1))
-        updating = pool.submit(supervisor.update, update)
+        updating = pool.submit(supervisor.update, update := Held(load(1)))
         assert update.reached.wait(60)
-        request = pool.submit(lambda: session.call(fail_on_rank_0).get())
-        until(lambda: session._streams.exclusive._held_back)
+        request = pool.submit(bad_request)
+        until(lambda: len(supervisor._scheduler.waiters) == 2)
         update.go.set()
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
             request.result()
         updating.result()
-        assert session.call(oarlock.allreduce, 1).get() == 2
+        with supervisor.use() as model:
+            assert model is update.argument and model.session.call(oarlock.allreduce, 1).get() == 2
 
 
-def test_an_update_that_fails_on_one_rank_of_a_lent_session_mixes_nothing():
+def test_an_update_that_fails_on_one_rank_mixes_nothing():
     def fail_and_go_on(model):
         with contextlib.suppress(oarlock.CommandError):
             model.session.call(fail_on_rank_0).get()
 
     with oarlock.Supervisor(Model, 2, on_failure=id) as supervisor:
-        supervisor.current()
+        serving(supervisor)
         with pytest.raises(oarlock.CollectiveMismatch, match="ZeroDivisionError"):
             supervisor.update(fail_and_go_on)
 
@@ -143,22 +145,3 @@ def test_a_service_that_only_gets_probes_comes_back_after_an_error_of_set_up():
         serving(supervisor).kill()
         until(lambda: supervisor.serving, 30)
         assert not divisors and ask(supervisor) == 0
-
-
-@pytest.mark.parametrize("holder", ["a cycle", "a thread that has ended"])
-def test_what_current_returned_keeps_no_slots_from_replace_for_long(holder, monkeypatch):
-    monkeypatch.setattr(retirement, "_OUTAGE_PAUSE_S", 1)
-    with (
-        rig.fleet_of(2) as hosts,
-        ThreadPoolExecutor(1) as pool,
-        replicated(1, hosts=hosts, on_failure=id) as supervisor,
-    ):
-        if holder == "a cycle":
-            model = supervisor.current()
-            model.handlers = [model.answer]
-            gc.collect()  # It is now too old for the collections that come by themselves.
-            del model
-        else:
-            with ThreadPoolExecutor(1) as request:
-                model = request.submit(supervisor.current).result()
-        pool.submit(lambda: bool(supervisor.replace()) and supervisor.replace()).result(30)

@@ -115,7 +115,8 @@ def test_a_standby_and_later_sessions_have_the_latest_update():
         for _ in range(2):
             serving(supervisor).kill()
             assert ask(supervisor) == 2
-        assert supervisor.replace().answer() == 2 and len(order) == 2
+        supervisor.replace()
+        assert ask(supervisor) == 2 and len(order) == 2
 
 
 def test_updates_and_overlapping_blocks_starve_neither_each_other_nor_a_drain():
@@ -242,7 +243,7 @@ def test_a_requests_error_fails_no_update():
 
 def test_a_requests_unread_error_on_one_rank_fails_no_update():
     with oarlock.Supervisor(Model, 2, on_error=id) as supervisor:
-        failed = (model := supervisor.current()).session.call(lambda: 1 / oarlock.rank())
+        failed = (model := serving(supervisor)).session.call(lambda: 1 / oarlock.rank())
         supervisor.update(load(1))
         with pytest.raises(oarlock.CommandError):
             failed.get()
@@ -265,7 +266,7 @@ def test_a_block_that_stays_open_fails_the_update_and_keeps_its_session():
                 supervisor.update(load(1))
             with pytest.raises(TimeoutError, match="retire_timeout_s"):
                 pool.submit(supervisor.update, load(1)).result()
-        assert serving(supervisor) is model and model.answer() == 0
+        assert serving(supervisor) is model and ask(supervisor) == 0
 
 
 def test_a_block_may_ask_again_while_an_update_waits_for_it():
@@ -273,23 +274,23 @@ def test_a_block_may_ask_again_while_an_update_waits_for_it():
         with supervisor.use() as model:
             updating = pool.submit(supervisor.update, load(1))
             until(lambda: supervisor._roster.paused)
-            assert ask(supervisor) == 0 and pool.submit(supervisor.current).result() is model
+            assert ask(supervisor) == 0 and serving(supervisor) is model
         updating.result()
         assert ask(supervisor) == 1
 
 
-def test_a_caller_of_current_never_meets_half_an_update():
+def test_a_request_never_meets_half_an_update():
     def in_two_halves(model):
         for rank in range(2):
             model.session.on(rank).send(dict.update, model.weights, value=1)
             time.sleep(0.1)
 
     with oarlock.Supervisor(Model, 2) as supervisor, ThreadPoolExecutor(1) as pool:
-        seen = {(model := supervisor.current()).answer()}
+        seen = {ask(supervisor)}
         updating = pool.submit(supervisor.update, in_two_halves)
         while not updating.done():
-            seen.add(model.answer())
-        assert seen | {supervisor.current().answer()} == {0, 1}
+            seen.add(ask(supervisor))
+        assert seen | {ask(supervisor)} == {0, 1}
 
 
 def test_a_cancelled_update_is_undone_and_blocks_no_loop():
@@ -310,7 +311,9 @@ def test_a_cancelled_update_is_undone_and_blocks_no_loop():
         assert await patient == 0
         held.go.set()
         await supervisor.update_async(load_two)
-        assert await request() == (await supervisor.replace_async()).answer() == 2
+        assert await request() == 2
+        await supervisor.replace_async()
+        assert await request() == 2
 
     with oarlock.Supervisor(Model, 1) as supervisor:
         asyncio.run(main())

@@ -1,16 +1,14 @@
-"""An update on a session that `current()` has returned keeps every other thread's commands out."""
+"""An update's function may hand its work to other threads."""
 
 import asyncio
 import concurrent.futures
-import contextvars
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import oarlock
-from tests.fleet.test_update import Model, ask, load
+from tests.fleet.test_update import Model, ask, load, serving
 from tests.support.fleet import until
 
 
@@ -28,41 +26,24 @@ def by_join(_, model):
 
 
 @pytest.mark.parametrize("wait", [by_result, by_wait, by_join])
-def test_an_update_that_waits_for_a_thread_which_it_keeps_out_is_refused(wait, monkeypatch):
+def test_an_update_may_wait_for_a_thread_that_issues_its_commands(wait):
     with ThreadPoolExecutor(2) as pool, oarlock.Supervisor(Model, 1) as supervisor:
-        monkeypatch.setattr(supervisor._scheduler.updater, "_limits_s", (60, 20))
-        supervisor.current()
-        with pytest.raises(RuntimeError, match="copy_context"):
-            supervisor.update(lambda model: wait(pool, model))
-        assert ask(supervisor) == 0
+        serving(supervisor)
+        supervisor.update(lambda model: wait(pool, model))
+        assert ask(supervisor) == 1
 
 
-def test_an_update_may_wait_for_its_own_job_while_it_keeps_a_request_of_that_pool_out():
+def test_an_update_may_wait_for_its_own_job_while_a_request_of_that_pool_waits():
     def load_slowly(model):
         has_begun.set()
-        until(lambda: model.session._streams.exclusive._held_back, 60)
-        time.sleep(0.3)  # For the supervisor to look.
+        until(lambda: len(supervisor._scheduler.waiters) == 2, 60)
         model.load(1)
 
     has_begun = threading.Event()
     with ThreadPoolExecutor(2) as pool, oarlock.Supervisor(Model, 1) as supervisor:
-        model = supervisor.current()
-        request = pool.submit(lambda: has_begun.wait(60) and model.answer())
-        supervisor.update(lambda _: pool.submit(contextvars.copy_context().run, load_slowly, model).result())
+        request = pool.submit(lambda: has_begun.wait(60) and ask(supervisor))
+        supervisor.update(lambda model: pool.submit(load_slowly, model).result())
         assert request.result() == 1
-
-
-def test_an_update_may_wait_for_the_first_of_a_request_and_something_else(monkeypatch):
-    def fn(model):
-        futures = pool.submit(model.answer), concurrent.futures.Future()
-        threading.Timer(0.5, futures[1].set_result, [None]).start()
-        concurrent.futures.wait(futures, return_when=concurrent.futures.FIRST_COMPLETED)
-
-    monkeypatch.setattr("oarlock._controller.supervision.updater._DEADLOCK_S", 0)
-    with ThreadPoolExecutor(1) as pool, oarlock.Supervisor(Model, 1) as supervisor:
-        supervisor.current()
-        supervisor.update(fn)
-        pool.shutdown()
 
 
 def test_a_thread_may_run_a_coroutine_on_an_updates_loop():

@@ -46,6 +46,17 @@ def check_serves(session):
     assert [int(each[0]) for each in total.gather()] == [count * (count + 1) // 2] * count
 
 
+def state_of(supervisor):
+    """What a request would get now. Nothing holds its session afterwards."""
+    with supervisor.use() as state:
+        return state
+
+
+def replaced(supervisor):
+    supervisor.replace()
+    return state_of(supervisor)
+
+
 def cli(*arguments, **options):
     return subprocess.run([*COMMAND, *arguments], capture_output=True, text=True, timeout=120, **options)
 
