@@ -42,15 +42,14 @@ def step(model: torch.nn.Module) -> int:
 def recover_s(
     supervisor: oarlock.Supervisor[tuple[oarlock.Session, oarlock.Ref]], token: int, is_busy: bool
 ) -> float:
-    old, _ = supervisor.current()
-    if is_busy:
-        old.on(0).send(time.sleep, 600)
+    with supervisor.use() as (old, _):
+        if is_busy:
+            old.on(0).send(time.sleep, 600)
     time.sleep(PAUSE_S)
     killed_at = time.perf_counter()
     os.kill(old.members[-1].pid, signal.SIGKILL)
     while True:
-        session, model = supervisor.current()
-        with contextlib.suppress(oarlock.SessionEnded):
+        with supervisor.use() as (session, model), contextlib.suppress(oarlock.SessionEnded):
             if session.call(step, model).get() != token * len(session.members):
                 raise SystemExit("a step was wrong")
             return time.perf_counter() - killed_at

@@ -1,6 +1,7 @@
 """The controller of a seeded run: a generation that meets the faults, then one that must be healthy."""
 
 import contextlib
+import contextvars
 import functools
 import itertools
 import os
@@ -104,7 +105,7 @@ class Supervised:
     def __init__(self, folder, plan, options):
         self.folder, self.plan, self.recorder = folder, plan, Recorder(folder, "supervisor")
         self.epochs, self.model, self.serving, self.retired = itertools.count(), 0, None, []
-        self.last_set_up, self.live = time.monotonic(), {}
+        self.last_set_up, self.live, self.blocks = time.monotonic(), {}, {}
         self.supervisor = oarlock.Supervisor(
             self.set_up, standby=plan["standby"], patience_s=RECOVER_S, on_failure=self.note, **options
         )
@@ -127,14 +128,20 @@ class Supervised:
 
     def follow(self):
         asked = time.monotonic()
-        traffic, model = self.supervisor.current()
-        if traffic is not self.serving:
+        block = contextlib.ExitStack()  # In a context of its own, since the next is not inside it.
+        traffic, model = contextvars.Context().run(block.enter_context, self.supervisor.use())
+        if traffic is self.serving:
+            block.close()
+        else:
             if self.serving:
                 self.serving.stop.set()
                 self.retired.append(self.serving)
-            self.serving = traffic
+            self.serving, self.blocks[traffic] = traffic, block
             traffic.run()
-        self.recorder.write("current", asked=asked, epoch=traffic.epoch, model=model)
+        self.recorder.write("handed out", asked=asked, epoch=traffic.epoch, model=model)
+        for each in self.retired:
+            if not each.is_running:
+                self.blocks[each].close()
         for epoch in [epoch for epoch, session in list(self.live.items()) if session.ending]:
             del self.live[epoch]
             tell("ended", epoch=epoch)

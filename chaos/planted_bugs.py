@@ -208,7 +208,7 @@ def restart_crashes(real, session):
 
 @_bug("standby", "Supervisor", "replace", settings=dict(recovery="supervisor", standby=1, replace_after_s=0))
 def replace_keeps_old_weights(real, supervisor):
-    return supervisor.current()
+    pass
 
 
 @_bug("leftovers", "Session", "close")

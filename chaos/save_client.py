@@ -163,7 +163,8 @@ class Program:
         with oarlock.Supervisor(
             lambda each: each, self.plan["workers"], hosts=self.hosts_file, on_failure=bool
         ) as supervisor:
-            supervisor.current()
+            with supervisor.use():
+                pass
             array = self.session("saver").call(np.zeros, self.plan["size_bytes"], np.uint8)
             version = self.save(array, KEPT_LIFE_S)
             saved = self.handles()[version]

@@ -112,6 +112,10 @@ class Traffic:
             self.failed.set()
             self.stop.set()
 
+    @property
+    def is_running(self):
+        return any(thread.is_alive() for thread in self._threads)
+
     def finish(self):
         self.stop.set()
         for thread in self._threads:

@@ -11,6 +11,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from examples.gpt2 import text
 from examples.gpt2.checkpoint import DEFAULT_MODEL, Checkpoint
 from examples.gpt2.service import open_service
+from tests.support.fleet import state_of
 
 NEW_TOKENS = 40
 PROMPTS = [
@@ -56,9 +57,9 @@ def test_greedy_tokens_equal_those_of_transformers(expected, workers, stages, ho
 def test_a_text_that_loses_a_worker_still_equals_that_of_transformers(expected):
     checkpoint = Checkpoint()
     with open_service(checkpoint, 8, 2) as service:
-        session = service.supervisor.current().session
+        session = state_of(service.supervisor).session
         tokens = service.generate(text.encode(checkpoint, PROMPTS[0], NEW_TOKENS), NEW_TOKENS)
         before = list(islice(tokens, NEW_TOKENS // 2))
         os.kill(session.members[5].pid, signal.SIGKILL)
         assert [*before, *tokens] == expected[PROMPTS[0]]
-        assert service.supervisor.current().session.generation != session.generation
+        assert state_of(service.supervisor).session.generation != session.generation

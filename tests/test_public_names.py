@@ -1,4 +1,4 @@
-"""Every name and keyword that a released manual has shown still exists."""
+"""Every name and keyword that a released manual has shown still exists, unless the changelog replaces it."""
 
 import importlib.util
 import inspect
@@ -44,7 +44,7 @@ KEYWORDS = {
     "Ref.gather": "timeout_s",
     "Ref.fetch": "rank",
     "Supervisor": "set_up workers patience_s on_failure",
-    "Supervisor.current": "",
+    "Supervisor.use": "key timeout_s",
     "Supervisor.close": "",
     "Store.set": "key value",
     "Store.get": "key",

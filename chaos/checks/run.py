@@ -23,7 +23,7 @@ def recovery(history):
 def standby(history):
     if not history.supervisor:
         return
-    handed_out = history.supervisor.events("current")
+    handed_out = history.supervisor.events("handed out")
     for replace in history.supervisor.calls("replace"):
         if not replace["ok"]:
             yield f"replace() failed: {replace['error']}"

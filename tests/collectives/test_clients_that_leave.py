@@ -12,6 +12,7 @@ from oarlock._controller.commands import failures
 from oarlock._health import ledger, pair_ledger
 from tests.collectives.test_pipelines_and_swaps import pass_value, step
 from tests.collectives.test_unseen_errors import fail_on, quiet, refused, total
+from tests.support.fleet import state_of
 from tests.support.processes import until
 from tests.support.sessions import PROMISE_S
 from tests.support.steps import InSteps, see_errors
@@ -144,10 +145,10 @@ def test_a_supervised_service_goes_on_with_sums_and_updates_on_its_pipelines_str
 
     endings = []
     with oarlock.Supervisor(set_up, 3, on_error=bool, on_failure=endings.append) as supervisor:
-        first = supervisor.current()[0]
+        first = state_of(supervisor)[0]
         with ThreadPoolExecutor(6) as clients:
             assert set(clients.map(answer, range(400))) == {True, "left"}
-        assert not endings and supervisor.current()[0] is first
+        assert not endings and state_of(supervisor)[0] is first
         see_errors(first)
 
 

@@ -10,6 +10,7 @@ from oarlock._collectives.context import current
 from oarlock._controller.commands import failures
 from oarlock._health import ledger
 from tests.collectives.test_unseen_errors import Unloadable, fail_on, quiet, refused, see, total
+from tests.support.fleet import state_of
 from tests.support.processes import until
 from tests.support.sessions import PROMISE_S, works
 from tests.transfer.test_unloaded_values import forget_errors
@@ -31,7 +32,7 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_for_an_unseen_
     monkeypatch.setattr(failures, "UNSEEN_S", 0.2, raising=False)
     endings = []
     with oarlock.Supervisor(lambda each: each, 2, on_error=bool, on_failure=endings.append) as supervisor:
-        session = supervisor.current()
+        session = state_of(supervisor)
         failed = session.call(fail_on, [1]).fetch()
         refused(session.call(total))
         session.send(gate.wait)
@@ -45,7 +46,7 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_for_an_unseen_
         with pytest.raises(oarlock.CollectiveMismatch, match=rf"(?s)command {kept.command},.*a bad request"):
             until(lambda: not refused(session.call(total)), PROMISE_S)
         until(lambda: endings)
-        works(supervisor.current())
+        works(state_of(supervisor))
 
 
 @pytest.fixture

@@ -16,7 +16,7 @@ import oarlock
 from tests.host.test_containers import network
 from tests.host.test_environments import permitted
 from tests.support import sessions as rig
-from tests.support.fleet import host_paused
+from tests.support.fleet import host_paused, state_of
 from tests.support.processes import Process, part_of, until
 from tests.support.proxy import proxied_session
 
@@ -33,9 +33,9 @@ def test_a_supervisors_restart_lets_idle_survivors_flush_their_files(layout, tmp
         return session, None if list(tmp_path.iterdir()) else session.call(open_log, tmp_path)
 
     with rig.settings_for(3, layout) as settings, oarlock.Supervisor(set_up, 3, **settings) as supervisor:
-        session, _log = supervisor.current()
+        session, _log = state_of(supervisor)
         Process(session.members[1].pid).kill()
-        until(lambda: supervisor.current()[0] is not session)
+        until(lambda: state_of(supervisor)[0] is not session)
     assert [(tmp_path / rank).read_text() for rank in "02"] == ["served"] * 2
 
 

@@ -12,6 +12,7 @@ import pytest
 import oarlock
 from tests.collectives.test_revoked_messages import REFUSED, assert_recovers, failing_session, outcome, stage
 from tests.commands.test_interrupt_sweeps import sweep
+from tests.support.fleet import state_of
 from tests.support.processes import until
 from tests.support.steps import InSteps, see_errors
 
@@ -349,7 +350,7 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages(gate)
         supervisors = [
             stack.enter_context(oarlock.Supervisor(lambda each: each, **options)) for _ in range(2)
         ]
-        sound, stuck = (each.current() for each in supervisors)
+        sound, stuck = (state_of(each) for each in supervisors)
         refuse(sound)
         sound.send(gate.wait)
         with pytest.raises(TimeoutError):  # It still takes effect.
@@ -362,5 +363,5 @@ def test_a_supervisor_replaces_only_a_session_that_keeps_refusing_messages(gate)
         assert list(map(outcome, stages)) == [REFUSED] * 3  # One request, whose client has left.
         refuse(stuck)
         until(lambda: endings)
-        assert "recover()" in str(endings[0]) and supervisors[0].current() is sound
-        assert outcome(supervisors[1].current().on([0, 1]).call(stage, "b1"), 1) == 1
+        assert "recover()" in str(endings[0]) and state_of(supervisors[0]) is sound
+        assert outcome(state_of(supervisors[1]).on([0, 1]).call(stage, "b1"), 1) == 1

@@ -20,6 +20,7 @@ import pytest
 from safetensors.numpy import save_file
 
 import oarlock
+from tests.support.fleet import state_of
 from tests.support.processes import until
 
 ROOT = Path(__file__).parents[2]
@@ -168,7 +169,7 @@ def test_the_hosts_may_be_in_a_file(checkpoint, tmp_path, monkeypatch):
     with oarlock.local_fleet(2, 1) as fleet:
         (tmp_path / "hosts.txt").write_text("\n".join(fleet.hosts))
         with open_service(checkpoint, 2, hosts="hosts.txt") as service:
-            assert [member.host for member in service.supervisor.current().session.members] == fleet.hosts
+            assert [member.host for member in state_of(service.supervisor).session.members] == fleet.hosts
 
 
 @pytest.mark.parametrize(("stages", "hosts"), [(1, None), (2, "2")])
@@ -177,10 +178,10 @@ def test_a_text_is_the_same_when_workers_are_killed_in_the_middle_of_it(checkpoi
         tokens, written, sessions = service.generate(list(PROMPT.encode()), NEW_TOKENS), [], []
         for rank in range(4):
             written += islice(tokens, 3)
-            sessions.append(service.supervisor.current().session)
+            sessions.append(state_of(service.supervisor).session)
             os.kill(sessions[-1].members[rank].pid, signal.SIGKILL)
         assert [*written, *tokens] == reference(PROMPT)
-        assert len({session.generation for session in [*sessions, service.supervisor.current().session]}) == 5
+        assert len({session.generation for session in [*sessions, state_of(service.supervisor).session]}) == 5
 
 
 def test_texts_are_spread_over_replicas_and_are_the_same_when_one_is_lost(checkpoint):
@@ -191,7 +192,7 @@ def test_texts_are_spread_over_replicas_and_are_the_same_when_one_is_lost(checkp
         until(lambda: service.supervisor.serving == 2)
         texts = [service.generate(list(PROMPT.encode()), NEW_TOKENS) for _ in range(2)]
         starts = [next(each) for each in texts]
-        session = service.supervisor.current().session
+        session = state_of(service.supervisor).session
         assert session.call(caches).get() == 1
         os.kill(session.members[0].pid, signal.SIGKILL)
         assert [[start, *rest] for start, rest in zip(starts, texts, strict=True)] == [reference(PROMPT)] * 2
@@ -212,7 +213,7 @@ def test_a_restart_has_the_same_weights_after_their_file_is_replaced(checkpoint,
     with open_service(checkpoint, 2) as service:
         save_file(WEIGHTS, tmp_path / "next", {"note": "a longer header moves every tensor"})
         (tmp_path / "next").replace(tmp_path / "model.safetensors")
-        os.kill(service.supervisor.current().session.members[0].pid, signal.SIGKILL)
+        os.kill(state_of(service.supervisor).session.members[0].pid, signal.SIGKILL)
         assert list(service.generate(list(PROMPT.encode()), NEW_TOKENS)) == reference(PROMPT)
 
 
@@ -230,7 +231,7 @@ def test_a_restart_is_refused_after_the_weights_are_overwritten(checkpoint, tmp_
             file.write(bytes(1000))
         if keeps_date:
             os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
-        os.kill(service.supervisor.current().session.members[0].pid, signal.SIGKILL)
+        os.kill(state_of(service.supervisor).session.members[0].pid, signal.SIGKILL)
         with pytest.raises(oarlock.Refused, match="overwritten"):
             list(service.generate(list(PROMPT.encode()), NEW_TOKENS))
 
@@ -289,7 +290,7 @@ def test_workers_need_no_copy_of_the_examples(checkpoint):
     with open_service(checkpoint, 2, 2, "2") as service:
         generate(service, checkpoint)
         files = (
-            service.supervisor.current()
+            state_of(service.supervisor)
             .session.call(lambda: sys.modules["examples.gpt2.model"].__file__)
             .gather()
         )

@@ -23,6 +23,7 @@ from examples.gpt2 import server
 from examples.gpt2.checkpoint import Checkpoint
 from examples.gpt2.service import open_service
 from tests.examples.test_demo import DEMO, NEW_TOKENS, PROMPT, ROOT, continuation, run_demo, write_model
+from tests.support.fleet import state_of
 from tests.support.processes import until
 
 PAUSE_AFTER_TOKENS = 6
@@ -47,7 +48,7 @@ class Served:
 
     @property
     def session(self):
-        return self._service.supervisor.current().session
+        return state_of(self._service.supervisor).session
 
     def caches(self):
         """How many each worker holds."""

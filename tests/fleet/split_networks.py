@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import oarlock
-from tests.support.fleet import hosts_of, until
+from tests.support.fleet import hosts_of, state_of, until
 from tests.support.sessions import Program
 
 CONTROLLER = "10.1.0.254"
@@ -43,7 +43,7 @@ def supervise(workers, hosts, set_up=lambda session: session, **options):
 
 def leaves_a_firewalled_store():
     with wired_hosts(3) as hosts, supervise(2, hosts) as supervisor:
-        first = supervisor.current()
+        first = state_of(supervisor)
         hosts[hosts_of(first)[0]](
             "rule add pref 1 sport 7420 lookup main", "rule add pref 2 ipproto tcp blackhole"
         )
@@ -54,7 +54,7 @@ def leaves_a_firewalled_store():
 def finds_room_within_one_rack():
     failures = []
     with wired_hosts(8) as hosts, supervise(4, hosts, on_failure=failures.append) as supervisor:
-        own = hosts_of(first := supervisor.current())
+        own = hosts_of(first := state_of(supervisor))
         order = own + [each for each in hosts if each not in own]
         for at, host in enumerate(order):
             hosts[host](*(f"route add unreachable {each.split(':')[0]}" for each in order[1 - at % 2 :: 2]))
@@ -66,7 +66,7 @@ def finds_room_within_one_rack():
 
 def switches_before_the_ending():
     with wired_hosts(4) as hosts, supervise(2, hosts, standby=1) as supervisor:
-        first = supervisor.current()
+        first = state_of(supervisor)
         until(lambda: supervisor._roster.standbys, 60)
         hosts[hosts_of(first)[1]](f"route add blackhole {CONTROLLER}")
         has_switched = comes_true(lambda: not supervisor.is_serving(first), 4)

@@ -20,7 +20,7 @@ from oarlock._io.secret import load_secret
 from oarlock._protocol.transfer import FromHosts
 from oarlock.bench.meters import process_tree
 from tests.io.test_tls import folders  # noqa: F401  (A fixture.)
-from tests.support.fleet import agent, check_serves, hosts_of, signal_all, status_of, until
+from tests.support.fleet import agent, check_serves, hosts_of, signal_all, state_of, status_of, until
 from tests.support.proxy import Proxy
 from tests.transfer.test_shards import digest
 from tests.transfer.test_sources import SHARD, holds
@@ -207,12 +207,12 @@ def test_an_outage_does_not_wait_for_the_slots_of_a_dead_standby():
             placement_timeout_s=60,
         ) as supervisor,
     ):
-        supervisor.current()
+        state_of(supervisor)
         until(lambda: supervisor._roster.standbys, 30)
         lost = [fleet.pids[fleet.hosts.index(hosts_of(session)[-1])] for session in made]
         signal_all([pid for each in lost for pid in process_tree(each)], signal.SIGKILL)
         until(lambda: len(made) == 3, 20)
-        check_serves(supervisor.current())
+        check_serves(state_of(supervisor))
 
 
 def test_a_restart_that_has_room_leaves_a_dead_standby_its_slots():
@@ -227,7 +227,7 @@ def test_a_restart_that_has_room_leaves_a_dead_standby_its_slots():
         oarlock.local_fleet(2, 1) as fleet,
         oarlock.Supervisor(set_up, 1, hosts=fleet.hosts, standby=1) as supervisor,
     ):
-        supervisor.current()
+        state_of(supervisor)
         until(lambda: supervisor._roster.standbys, 30)
         signal_all([session.members[0].pid for session in made], signal.SIGKILL)
         until(lambda: len(made) == 3 and made[0].ending and made[1].ending, 30)

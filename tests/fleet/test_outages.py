@@ -15,7 +15,7 @@ from oarlock.errors import Cause
 from tests.fleet.split_networks import comes_true, supervise
 from tests.host.test_environments import permitted, private_network
 from tests.support import sessions as rig
-from tests.support.fleet import agent, cli, host_paused, hosts_of, leased, until
+from tests.support.fleet import agent, cli, host_paused, hosts_of, leased, state_of, until
 from tests.support.processes import part_of
 
 pytestmark = [pytest.mark.long, pytest.mark.usefixtures("patient_placement")]
@@ -69,7 +69,7 @@ def rivals(hosts, count=1, job_s=None):
 def test_a_service_keeps_its_place_on_its_other_host_while_one_is_silent():
     failures = []
     with rig.fleet_of(1, 1) as hosts, supervise(2, hosts, on_failure=failures.append) as supervisor:
-        first = supervisor.current()
+        first = state_of(supervisor)
         with rivals(hosts_of(first)[:1]) as started:
             with host_paused(part_of(first, "agent", 1).pid):
                 until(lambda: any(isinstance(each, oarlock.FleetFull) for each in failures), 60)
@@ -92,7 +92,7 @@ def test_a_crashed_replica_that_shares_a_host_keeps_its_slots():
 def test_a_service_with_nowhere_to_go_from_a_drain_outlasts_a_silence_of_its_other_host():
     failures = []
     with rig.fleet_of(1, 1) as hosts, supervise(2, hosts, on_failure=failures.append) as supervisor:
-        first = supervisor.current()
+        first = state_of(supervisor)
         cli("drain", hosts_of(first)[0])
         with host_paused(part_of(first, "agent", 1).pid):
             until(lambda: first.ending, 30)
@@ -106,7 +106,7 @@ def test_small_sessions_do_not_starve_a_replacement():
         rig.fleet_of(3, 3) as hosts,
         supervise(3, hosts, patience_s=10, placement_timeout_s=10) as supervisor,
     ):
-        supervisor.current()
+        state_of(supervisor)
         with rivals(hosts, 3, 2) as started:
             until(lambda: len(started) > 3, 60)
             supervisor.replace()
@@ -119,7 +119,7 @@ def test_a_service_that_can_no_longer_fit_lets_others_have_its_idle_host(monkeyp
         rig.fleet_of(1, 1) as hosts,
         supervise(2, hosts, on_failure=failures.append, placement_timeout_s=8) as supervisor,
     ):
-        first = supervisor.current()
+        first = state_of(supervisor)
         os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
         until(lambda: leased(hosts_of(first)[:1]) == [0], 60)
         with oarlock.Session(1, hosts=hosts_of(first)[:1], placement_timeout_s=4):
@@ -130,7 +130,7 @@ def test_closing_a_service_that_is_down_empties_its_draining_host():
     failures = []
     with rig.fleet_of(1, 1) as hosts:
         with supervise(2, hosts, on_failure=failures.append, placement_timeout_s=0.1) as supervisor:
-            first = supervisor.current()
+            first = state_of(supervisor)
             cli("drain", drained := hosts_of(first)[0])
             os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
             until(lambda: any(isinstance(each, oarlock.SessionEnded) for each in failures[:-2]), 60)
@@ -170,7 +170,7 @@ def test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone(tm
     monkeypatch.setattr("oarlock._controller.supervision.scheduler._HUNG_S", 600)
     with rig.fleet_of(2, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, **options) as supervisor:
         path.write_text(f"{hosts[0]} slots=1\n{hosts[1]}")
-        first = supervisor.current()
+        first = state_of(supervisor)
         path.write_text("\n".join(hosts))
         supervisor._scheduler._spare_backoff._until = float("inf")  # It tries no move while it serves.
         cli("drain", hosts[0])
@@ -187,7 +187,7 @@ def test_an_error_of_set_up_costs_a_service_no_slots_of_a_pending_drain():
 
     errors, failures = [], []
     with rig.fleet_of(1) as hosts, supervise(1, hosts, set_up, on_failure=failures.append) as supervisor:
-        first = supervisor.current()
+        first = state_of(supervisor)
         cli("drain", hosts[0])
         until(lambda: failures, 60)
         errors.append(OSError())

@@ -19,6 +19,7 @@ from tests.support.fleet import (
     kept_address,
     leased,
     paused,
+    state_of,
     until,
 )
 
@@ -120,17 +121,17 @@ def test_the_supervisor_sets_up_each_generation_and_replays_nothing(tmp_path):
         return session
 
     with oarlock.Supervisor(set_up, 1, on_failure=failures.append) as supervisor:
-        first = supervisor.current()
-        assert supervisor.current() is first
+        first = state_of(supervisor)
+        assert state_of(supervisor) is first
         with pytest.raises(oarlock.WorkerLost):
             first.call(lambda: (note("command "), os._exit(1))).get()
-        second = supervisor.current()
+        second = state_of(supervisor)
         check_serves(second)
     assert log.read_text() == "set-up command set-up "
     assert [type(error) for error in failures] == [oarlock.WorkerLost]
     assert isinstance(second.ending, oarlock.SessionClosed)
     with pytest.raises(RuntimeError, match="closed"):
-        supervisor.current()
+        state_of(supervisor)
 
 
 def test_the_supervisor_backs_off_and_gives_up():
@@ -142,7 +143,7 @@ def test_the_supervisor_backs_off_and_gives_up():
 
     with oarlock.Supervisor(set_up, 1, patience_s=2, on_failure=lambda _: None) as supervisor:
         with pytest.raises(oarlock.WorkerLost):
-            supervisor.current()
+            state_of(supervisor)
         # The least back-off is 0, 0.05, 0.1, 0.2, 0.4, 0.8 and 1.6 s.
         assert len(set(attempts)) == len(attempts) <= 8
 
@@ -151,8 +152,8 @@ def test_the_supervisor_raises_a_bug_in_the_set_up_at_once():
     divisors = [1, 0]
     with oarlock.Supervisor(lambda session: session.call(divmod, 7, divisors.pop()), 1) as supervisor:
         with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
-            supervisor.current()
-        assert supervisor.current().get() == (7, 0)
+            state_of(supervisor)
+        assert state_of(supervisor).get() == (7, 0)
 
 
 def test_closing_the_supervisor_ends_its_wait_for_a_full_fleet(fleet):
@@ -161,5 +162,5 @@ def test_closing_the_supervisor_ends_its_wait_for_a_full_fleet(fleet):
     closer = threading.Thread(target=lambda: (failed.wait(30), supervisor.close()))
     closer.start()
     with pytest.raises(RuntimeError, match="closed"):
-        supervisor.current()
+        state_of(supervisor)
     closer.join()

@@ -8,7 +8,7 @@ import pytest
 
 import oarlock
 from tests.support import sessions as rig
-from tests.support.fleet import check_serves
+from tests.support.fleet import check_serves, state_of
 from tests.support.processes import Process, until
 
 pytestmark = pytest.mark.usefixtures("patient_placement")
@@ -27,8 +27,8 @@ def save_after_the_end(folder, seconds):
 
 
 def retire_while_saving(supervisor, folder, seconds):
-    supervisor.current()[0].call(save_after_the_end, folder, seconds).get()
-    pid = supervisor.current()[0].members[0].pid
+    state_of(supervisor)[0].call(save_after_the_end, folder, seconds).get()
+    pid = state_of(supervisor)[0].members[0].pid
     supervisor.replace()
     until(lambda: supervisor._roster.retiring[0].session.ending, 60)
     (folder / "go").touch()
@@ -72,8 +72,8 @@ def test_an_outage_does_not_wait_long_for_a_retired_workers_thread(tmp_path):
     with rig.fleet_of(1) as first, contextlib.ExitStack() as second:
         with supervised(hosts=first + second.enter_context(rig.fleet_of(1)), **options) as supervisor:
             retire_while_saving(supervisor, tmp_path, 600)
-            (lost,) = supervisor.current()
+            (lost,) = state_of(supervisor)
             second.close()
             until(lambda: lost.ending, 30)
-            check_serves(supervisor.current()[0])
+            check_serves(state_of(supervisor)[0])
         assert any("was killed before it had exited" in str(each) for each in failures)

@@ -18,7 +18,7 @@ from oarlock._metrics.families import serving_families, text_of
 from oarlock._metrics.totals import KEPT_NAMES, KEPT_S, OTHERS, Past, Totals, highest, with_peaks
 from oarlock.errors import Cause
 from tests.fleet.test_operation import get
-from tests.support.fleet import agent, cli, until
+from tests.support.fleet import agent, cli, state_of, until
 
 ROOT = Path(__file__).parents[2]
 needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs Prometheus's promtool")
@@ -140,10 +140,10 @@ def test_the_agents_show_an_ending_that_took_a_sessions_only_agent(service, tmp_
     with agent("--slots", "1") as lost:
         (hosts := tmp_path / "hosts").write_text(lost.host)
         with oarlock.Supervisor(lambda session: session, 1, name=service.name, hosts=hosts) as supervisor:
-            first = supervisor.current()
+            first = state_of(supervisor)
             hosts.write_text("\n".join(service.options["hosts"]))
             lost.kill()
-            until(lambda: first.ending and supervisor.current() is not first, 60)
+            until(lambda: first.ending and state_of(supervisor) is not first, 60)
             until(lambda: service.shown("last_ending_timestamp_seconds")[1], 3)
 
 
@@ -176,7 +176,7 @@ def test_replicas_and_switches_follow_a_loss_a_replacement_and_a_resize(service)
 
 def test_leaving_a_drained_host_is_a_switch(service):
     with oarlock.Supervisor(lambda session: session.members[0].host, 1, **service.options) as supervisor:
-        cli("drain", host := supervisor.current())
+        cli("drain", host := state_of(supervisor))
         try:
             service.becomes("switches_total", 1, reason="draining")
         finally:
@@ -199,7 +199,7 @@ def test_an_update_that_fails_counts_as_a_fault_only_if_it_loses_a_worker(servic
 def test_a_local_supervisor_shows_that_it_has_no_replica_yet():
     name = secrets.token_hex(4)
     with oarlock.Supervisor(lambda _: oarlock.metrics(), 1, name=name) as supervisor:
-        page = supervisor.current()
+        page = state_of(supervisor)
     assert [values([page], f"replicas_{what}", session=name) for what in ("wanted", "serving")] == [[1], [0]]
 
 
@@ -242,7 +242,7 @@ def test_a_peak_lasts_for_five_minutes():
 @needs_promtool
 def test_promtool_accepts_the_pages(service):
     with oarlock.Supervisor(lambda session: session.call(int).get(), 1, **service.options) as supervisor:
-        supervisor.current()
+        state_of(supervisor)
         service.becomes("replicas_serving", 1)
         for page in (oarlock.metrics(), *service.pages()):
             subprocess.run(["promtool", "check", "metrics"], input=page.encode(), check=True)

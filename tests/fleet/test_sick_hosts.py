@@ -24,7 +24,18 @@ from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import Take
 from tests.fleet.test_supervisor_hosts import drained_towards_one_spare
 from tests.host.test_environments import permitted
-from tests.support.fleet import COMMAND, agent, check_serves, hosts_of, leased, running, status_of, until
+from tests.support.fleet import (
+    COMMAND,
+    agent,
+    check_serves,
+    hosts_of,
+    leased,
+    replaced,
+    running,
+    state_of,
+    status_of,
+    until,
+)
 
 _AILMENT = """
 import os
@@ -66,11 +77,11 @@ def test_a_supervisor_passes_over_a_sick_host_and_returns_to_it(pair, ailment, m
 
     options = {"hosts": hosts, "preload": ["ailment"], "env": {"CASE": ailment}, "placement_timeout_s": 30}
     with oarlock.Supervisor(lambda session: session, 1, on_failure=fail, **options) as supervisor:
-        assert hosts_of(supervisor.current()) == hosts[1:]
+        assert hosts_of(state_of(supervisor)) == hosts[1:]
         assert leased(hosts) == [0, 1]
         pair[0].ailment.write_text("")
         until(lambda: status_of(hosts[0]).free, 30)
-        session = supervisor.replace()
+        session = replaced(supervisor)
         assert hosts_of(session) == hosts[:1]
         check_serves(session)
 
@@ -79,7 +90,7 @@ def test_a_refusal_by_every_host_is_final(pair):
     options = {"hosts": [each.host for each in pair], "preload": ["absent"], "placement_timeout_s": 30}
     supervisor = oarlock.Supervisor(lambda session: session, 1, **options)
     with supervisor, pytest.raises(oarlock.Refused, match="absent"):
-        supervisor.current()
+        state_of(supervisor)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trial has only the ranks that move")

@@ -24,7 +24,9 @@ from tests.support.fleet import (
     kept_address,
     leased,
     paused,
+    replaced,
     silent_hosts,
+    state_of,
     status_of,
 )
 from tests.support.processes import Process, descendants, part_of, until
@@ -47,7 +49,7 @@ def drain(host):
 
 def moved_off(supervisor, host):
     until(lambda: leased([host]) == [0], 30, "the host to empty")
-    check_serves(session := supervisor.current())
+    check_serves(session := state_of(supervisor))
     return hosts_of(session)
 
 
@@ -55,7 +57,7 @@ def test_a_drain_moves_ranks_to_a_host_that_the_session_already_uses(tmp_path):
     with rig.fleet_of(3, 3, 1) as hosts:
         (path := tmp_path / "hosts").write_text("\n".join(hosts[:2]))
         with oarlock.Supervisor(set_ups := SetUps(), 4, hosts=path) as supervisor:
-            (full, _), (other, _) = Counter(hosts_of(supervisor.current())).most_common()
+            (full, _), (other, _) = Counter(hosts_of(state_of(supervisor))).most_common()
             path.write_text("\n".join(hosts))
             drain(full)
             assert moved_off(supervisor, full) == [other] * 3 + [hosts[2]]
@@ -67,11 +69,11 @@ def test_a_drain_moves_ranks_to_a_host_that_was_once_silent():
         oarlock.local_fleet(3, 1) as fleet,
         oarlock.Supervisor(set_ups := SetUps(), 2, hosts=fleet.hosts) as supervisor,
     ):
-        first = supervisor.current()
+        first = state_of(supervisor)
         with paused(fleet.pids[1]):
             os.kill(first.members[0].pid, signal.SIGKILL)
             until(lambda: first.ending)
-            assert hosts_of(supervisor.current()) == fleet.hosts[::2]
+            assert hosts_of(state_of(supervisor)) == fleet.hosts[::2]
         until(lambda: leased(fleet.hosts) == [1, 0, 1])
         drain(fleet.hosts[2])
         assert moved_off(supervisor, fleet.hosts[2]) == fleet.hosts[:2]
@@ -84,12 +86,12 @@ def test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host(beside_
         monkeypatch.setattr("oarlock._controller.supervision.builder.Builder.lacks_slots", True)
     with rig.fleet_of(1) as hosts, silent_hosts(1) as silent:  # noqa: SIM117
         with oarlock.Supervisor(SetUps(), 1, hosts=hosts + silent, on_failure=(failures := []).append) as sup:
-            first = sup.current()
+            first = state_of(sup)
             drain(hosts[0])
             until(lambda: failures)
             os.kill(first.members[0].pid, signal.SIGKILL)
             until(lambda: first.ending)
-            check_serves(sup.current())
+            check_serves(state_of(sup))
 
 
 @pytest.mark.parametrize("failing", ["first", "standby"])
@@ -102,7 +104,7 @@ def test_a_set_up_that_fails_does_not_block_a_drain(failing):
     set_ups = []
     with rig.fleet_of(1, 1) as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts, standby=1) as supervisor:
         with pytest.raises(FileNotFoundError) if failing == "first" else contextlib.nullcontext():
-            supervisor.current()
+            state_of(supervisor)
         until(lambda: len(set_ups) > (failing == "standby"))
         drain(host := set_ups[-1])
         until(lambda: leased([host]) == [0], 30, "the host to empty")
@@ -118,9 +120,9 @@ def test_a_standby_shares_the_serving_host_when_the_other_is_of_no_use(other):
             drain(host)
         elif other == "full":
             stack.enter_context(oarlock.Session(1, hosts=[host]))
-        stack.enter_context(
-            oarlock.Supervisor(set_ups := SetUps(), 1, hosts=[good, host], standby=1)
-        ).current()
+        state_of(
+            stack.enter_context(oarlock.Supervisor(set_ups := SetUps(), 1, hosts=[good, host], standby=1))
+        )
         until(lambda: len(set_ups) == 2, 30, "a standby")
         assert hosts_of(set_ups[1]) == [good]
 
@@ -149,7 +151,7 @@ def test_a_supervisor_follows_a_change_of_the_secret(monkeypatch):
         for _ in range(2):
             monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
             with agent("--slots", "1", listen=address) as process:
-                check_serves(session := supervisor.current())
+                check_serves(session := state_of(supervisor))
                 process.terminate()
                 process.wait()
                 until(lambda session=session: session.ending)
@@ -164,7 +166,7 @@ def test_a_supervisor_follows_a_change_of_the_secret_while_it_waits_for_its_host
         ThreadPoolExecutor(1) as others,
         oarlock.Supervisor(SetUps(), 1, hosts=[address]) as supervisor,
     ):
-        waiting = others.submit(supervisor.current)
+        waiting = others.submit(state_of, supervisor)
         assert is_waiting.wait(30)
         monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
         with agent("--slots", "1", listen=address):
@@ -178,12 +180,12 @@ def test_a_supervisors_next_session_obeys_the_hosts_file_as_it_is_now(how, text,
     with rig.fleet_of(4, 4) as hosts:
         (path := tmp_path / "hosts").write_text(hosts[0])
         with oarlock.Supervisor(SetUps(), 2, hosts=path) as supervisor:
-            first = supervisor.current()
+            first = state_of(supervisor)
             path.write_text(text.format(*hosts))
             if how == "fault":
                 os.kill(first.members[0].pid, signal.SIGKILL)
                 until(lambda: first.ending)
-            second = supervisor.replace() if how == "replace" else supervisor.current()
+            second = replaced(supervisor) if how == "replace" else state_of(supervisor)
             assert [hosts_of(second).count(host) for host in hosts] == counts
 
 
@@ -220,7 +222,7 @@ def test_a_host_on_which_set_up_keeps_failing_is_left(ailment):
         return session, session.put(np.zeros(200 * rig.MB, np.uint8))
 
     with sick_and_healthy() as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts, patience_s=30) as supervisor:
-        assert hosts_of(supervisor.current()[0]) == hosts[1:]
+        assert hosts_of(state_of(supervisor)[0]) == hosts[1:]
 
 
 def test_a_host_on_which_a_command_of_set_up_keeps_raising_is_left():
@@ -231,8 +233,8 @@ def test_a_host_on_which_a_command_of_set_up_keeps_raising_is_left():
     with sick_and_healthy() as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts) as supervisor:
         for _ in range(2):
             with pytest.raises(oarlock.CommandError, match="FileNotFoundError"):
-                supervisor.current()
-        assert hosts_of(supervisor.current()) == hosts[1:]
+                state_of(supervisor)
+        assert hosts_of(state_of(supervisor)) == hosts[1:]
 
 
 @pytest.mark.long
@@ -250,8 +252,8 @@ def test_a_drain_restarts_no_session_for_the_slots_of_its_own_successor(ends):
     set_ups, failures, served = [], [], []
     options = {"on_failure": failures.append, "patience_s": 300 if ends else 20}
     with rig.fleet_of(*[1] * 5) as hosts, oarlock.Supervisor(set_up, 2, hosts=hosts, **options) as supervisor:
-        drain(host := hosts_of(supervisor.current())[0])
-        until(lambda: host not in hosts_of(supervisor.current()), 100)
+        drain(host := hosts_of(state_of(supervisor))[0])
+        until(lambda: host not in hosts_of(state_of(supervisor)), 100)
         assert all(served)
 
 
@@ -259,8 +261,8 @@ def test_a_host_that_ends_one_generation_after_another_is_left():
     with sick_and_healthy() as hosts, oarlock.Supervisor(SetUps(), 1, hosts=hosts) as supervisor:
         for _ in range(3):
             with pytest.raises(oarlock.WorkerLost):
-                supervisor.current().call(die_if_sick).get()
-        assert hosts_of(supervisor.current()) == hosts[1:]
+                state_of(supervisor).call(die_if_sick).get()
+        assert hosts_of(state_of(supervisor)) == hosts[1:]
 
 
 def test_a_standby_on_a_second_bad_host_hides_neither():
@@ -272,7 +274,7 @@ def test_a_standby_on_a_second_bad_host_hides_neither():
         oarlock.Supervisor(SetUps(), 1, hosts=[first.host, second.host, *healthy], standby=1) as supervisor,
     ):
         for _ in range(8):
-            session = supervisor.current()
+            session = state_of(supervisor)
             until(lambda: supervisor._roster.standbys, 60)
             with contextlib.suppress(oarlock.WorkerLost):
                 session.call(lambda: "IS_BAD_HOST" in os.environ and os._exit(1)).get()
@@ -289,7 +291,7 @@ def drained_towards_one_spare(set_up, **options):
         oarlock.Supervisor(set_up, 2, hosts=[*hosts, spare.host], **options) as supervisor,
     ):
         drain(spare.host)
-        first = supervisor.current()
+        first = state_of(supervisor)
         cli("drain", spare.host, "--undo")
         drain(hosts[0])
         yield supervisor, first, hosts[0]
@@ -304,10 +306,10 @@ def test_a_drain_restarts_no_session_for_a_host_that_cannot_load_its_preload(tmp
     monkeypatch.syspath_prepend(tmp_path)
     with drained_towards_one_spare(SetUps(), preload=["picky"]) as (supervisor, first, drained):
         until(lambda: "made later" in caplog.text, 30)
-        assert not first.ending and supervisor.current() is first
+        assert not first.ending and state_of(supervisor) is first
         check_serves(first)
         (tmp_path / "made later").touch()
-        until(lambda: drained not in hosts_of(supervisor.current()), 60)
+        until(lambda: drained not in hosts_of(state_of(supervisor)), 60)
 
 
 def test_a_second_drain_during_a_move_causes_no_outage():
@@ -321,9 +323,9 @@ def test_a_second_drain_during_a_move_causes_no_outage():
 
     set_ups = []
     with rig.fleet_of(1, 1, 1) as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts) as supervisor:
-        supervisor.current()
+        state_of(supervisor)
         drain(hosts[0])
-        until(lambda: hosts_of(supervisor.current()) == hosts[2:], 30)
+        until(lambda: hosts_of(state_of(supervisor)) == hosts[2:], 30)
 
 
 _CUT = """
@@ -347,7 +349,7 @@ def test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones(workers, cuts
 
     def serves():
         with contextlib.suppress(oarlock.SessionEnded):
-            total = supervisor.current().call(lambda: oarlock.allreduce(np.ones(1 << 20))[0])
+            total = state_of(supervisor).call(lambda: oarlock.allreduce(np.ones(1 << 20))[0])
             return total.gather() == [workers] * workers
 
     cutting = at_startup(tmp_path, _CUT)
@@ -377,7 +379,7 @@ def test_a_standby_returns_to_its_own_host_after_a_drain_is_undone():
         oarlock.local_fleet(2, 2) as fleet,
         oarlock.Supervisor(sessions, 1, hosts=fleet.hosts, standby=1, on_failure=id) as supervisor,
     ):
-        supervisor.current()
+        state_of(supervisor)
         until(lambda: len(sessions) == 2, 60)
         cli("drain", other := hosts_of(sessions[1])[0])
         until(lambda: len(sessions) == 3, 60)

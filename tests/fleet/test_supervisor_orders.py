@@ -14,7 +14,7 @@ class StandIn:
     def __init__(self, host, weights):
         self.members, self._placement = [SimpleNamespace(host=host)], SimpleNamespace(is_draining=False)
         self.ending, self.is_silent, self.weights = None, False, weights
-        self._is_suspect, self._is_borrowed = lambda: self.is_silent, bool
+        self._is_suspect = lambda: self.is_silent
         self._generation = SimpleNamespace(cause=None, meter=SimpleNamespace())
 
 
@@ -43,20 +43,15 @@ class World:
             self.roster.standbys.append(self.building.pop(self.rng.randrange(len(self.building))))
 
     def enter(self):
-        if replica := self.roster.pick(self.rng.choice([None, 1, 2]), is_block=True):
+        if replica := self.roster.pick(self.rng.choice([None, 1, 2])):
             weights = replica.session.weights
             assert weights == self.confirmed or (self.rollout and weights == self.pending)
             assert weights >= self.newest_seen
             self.newest_seen = weights
             (gate := threading.Lock()).acquire()
-            replica.hold(gate)
+            replica.blocks.add(gate)
             self.blocks.append((gate, replica.session, weights))
             self.tally["blocks"] += 1
-
-    def lend(self):
-        if replica := self.roster.pick(None, is_block=False):
-            assert replica.session.weights >= self.newest_seen
-            replica.hold(None)
 
     def leave(self):
         if self.blocks:
@@ -71,8 +66,6 @@ class World:
     def end_run(self):
         if self.running and not self.running.ending:
             self.running.weights, self.running = self.pending, None
-            if self.roster.paused.is_lent:
-                self.newest_seen = self.pending
             assert self.rollout.run.try_to("succeed")
             self.rollout.end_run()
 
@@ -110,10 +103,10 @@ class World:
             self.rollout = self.running = None
             self.tally["failed" if rollout.error else "succeeded"] += 1
 
-    def run(self, *more):
+    def run(self):
         progress = [self.begin_set_up, self.end_set_up, self.leave, self.end_run]
         trouble = [self.fail_update, self.kill, self.drain, self.silence, self.resize, self.replace]
-        for event in self.rng.choices([*progress, self.enter, self.update] * 6 + [*trouble, *more], k=300):
+        for event in self.rng.choices([*progress, self.enter, self.update] * 6 + trouble, k=300):
             self.step(event)
         for event in progress * 40:
             self.step(event)
@@ -126,8 +119,7 @@ class World:
 
 def test_no_order_of_events_serves_old_or_half_changed_weights_or_leaves_a_replica_out():
     tally = Counter()
-    for seed in range(100):
+    for seed in range(200):
         print("seed", seed)
         World(seed, tally).run()
-        (lending := World(seed, tally)).run(lending.lend)
     assert min(tally[each] for each in ("blocks", "failed", "succeeded")) > 100

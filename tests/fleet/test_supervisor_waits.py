@@ -16,7 +16,7 @@ import pytest
 import oarlock
 from oarlock._controller.supervision import scheduler
 from tests.support import sessions as rig
-from tests.support.fleet import agent, check_serves, cli, hosts_of, leased
+from tests.support.fleet import agent, check_serves, cli, hosts_of, leased, replaced, state_of
 from tests.support.processes import Process, until
 
 
@@ -47,30 +47,34 @@ def test_a_standbys_set_up_that_hangs_stops_neither_recovery_nor_close():
     failures = []
     with rig.fleet_of(1, 1) as hosts, Hanging(1) as set_up:
         with oarlock.Supervisor(set_up, 1, hosts=hosts, standby=1, on_failure=failures.append) as supervisor:
-            first = supervisor.current()
+            first = state_of(supervisor)
             assert set_up.has_begun.wait(60)
             os.kill(first.members[0].pid, signal.SIGKILL)
             until(lambda: first.ending)
-            check_serves(supervisor.current())
+            check_serves(state_of(supervisor))
             assert isinstance(failures[0], oarlock.WorkerLost)
         assert not set_up.has_returned
         assert leased(hosts) == [0, 0]
 
 
-@pytest.mark.long
-@pytest.mark.parametrize("call", ["current", "current_async", "replace"])
-def test_patience_holds_while_set_up_hangs_and_the_next_call_tries_again(call):
-    def ask():
-        found = getattr(supervisor, call)()
-        return asyncio.run(found) if call == "current_async" else found
+async def state_of_async(supervisor):
+    async with supervisor.use() as state:
+        return state
 
+
+CALLS = {"use": state_of, "async use": lambda sup: asyncio.run(state_of_async(sup)), "replace": replaced}
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("call", CALLS)
+def test_patience_holds_while_set_up_hangs_and_the_next_call_tries_again(call):
     with Hanging(call == "replace") as set_up, oarlock.Supervisor(set_up, 1, patience_s=15) as supervisor:
         if call == "replace":
-            supervisor.current()
+            state_of(supervisor)
         with pytest.raises(TimeoutError, match="patience_s") as caught:
-            ask()
+            CALLS[call](supervisor)
         assert isinstance(caught.value, oarlock.OarlockError)
-        check_serves(ask())
+        check_serves(CALLS[call](supervisor))
         assert not set_up.has_returned
         set_up.__exit__()
 
@@ -84,10 +88,10 @@ def test_a_restarts_set_up_runs_alone_while_its_callers_have_time_for_another(ha
         ThreadPoolExecutor(1) as others,
         oarlock.Supervisor(set_up, 1, patience_s=30) as supervisor,
     ):
-        first = supervisor.current()
+        first = state_of(supervisor)
         os.kill(first.members[0].pid, signal.SIGKILL)
         until(lambda: first.ending)
-        waiting = others.submit(supervisor.current)
+        waiting = others.submit(state_of, supervisor)
         assert set_up.has_begun.wait(60)
         if not hangs:
             time.sleep(8)
@@ -103,10 +107,10 @@ def test_a_request_may_pause_after_a_switch(switch):
     with (
         rig.fleet_of(1, 1) as hosts,
         oarlock.Supervisor(lambda session: session, 1, hosts=hosts) as supervisor,
+        supervisor.use() as old,
     ):
-        old = supervisor.current()
         supervisor.replace() if switch == "replace" else cli("drain", hosts_of(old)[0])
-        until(lambda: supervisor.current() is not old)
+        until(lambda: state_of(supervisor) is not old)
         time.sleep(2.5)
         check_serves(old)
 
@@ -117,7 +121,7 @@ def test_an_idle_retiring_session_makes_way_for_the_next_replacement(where):
         rig.settings_for(1, where) as settings,
         oarlock.Supervisor(lambda session: session, 1, retire_timeout_s=600, **settings) as supervisor,
     ):
-        first, _, third = supervisor.current(), supervisor.replace(), supervisor.replace()
+        first, _, third = state_of(supervisor), supervisor.replace(), replaced(supervisor)
         assert isinstance(until(lambda: first.ending), oarlock.SessionClosed)
         check_serves(third)
 
@@ -127,8 +131,8 @@ def test_a_standby_is_set_up_while_the_old_session_retires():
     with (
         rig.fleet_of(1, 1, 1) as hosts,
         oarlock.Supervisor(sessions.append, 1, hosts=hosts, standby=1, retire_timeout_s=600) as supervisor,
+        supervisor.use(),
     ):
-        supervisor.current()
         until(lambda: supervisor._roster.standbys)
         supervisor.replace()
         until(lambda: len(sessions) == 4)
@@ -141,21 +145,21 @@ def test_work_that_is_killed_on_a_retiring_session_is_reported():
     with oarlock.Supervisor(
         lambda session: session, 1, retire_timeout_s=0, on_failure=failures.append
     ) as sup:
-        (old := sup.current()).send(time.sleep, 600)
+        (old := state_of(sup)).send(time.sleep, 600)
         sup.replace()
         assert until(lambda: failures, 30)[0].generation == old.generation
     with pytest.raises(oarlock.SessionClosed), oarlock.Supervisor(lambda session: session, 1) as sup:
-        sup.current().send(time.sleep, 600)
+        state_of(sup).send(time.sleep, 600)
         sup.replace()
 
 
 def test_an_ending_that_waits_behind_a_set_up_is_reported_at_close():
     failures = []
     with Hanging(2) as set_up, oarlock.Supervisor(set_up, 1, standby=2, on_failure=failures.append) as sup:
-        first = sup.current()
+        first = state_of(sup)
         assert set_up.has_begun.wait(60)
         os.kill(first.members[0].pid, signal.SIGKILL)
-        until(lambda: sup.current() is not first)
+        until(lambda: state_of(sup) is not first)
         releaser = threading.Thread(
             target=lambda: (until(lambda: sup._scheduler.has_stopped), set_up.__exit__())
         )
@@ -183,17 +187,17 @@ def at_step(number, action, function):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("call", ["current", "replace"])
+@pytest.mark.parametrize("call", ["use", "replace"])
 def test_a_signal_handler_may_close_the_supervisor_at_any_step(call):
     source = """
         import itertools, sys, oarlock
-        from tests.fleet.test_supervisor_waits import at_step, leased
+        from tests.fleet.test_supervisor_waits import CALLS, at_step, leased, state_of
 
         for number in itertools.count():
             with oarlock.Supervisor(id, 1, hosts=sys.argv[2:]) as supervisor:
-                supervisor.current()
+                state_of(supervisor)
                 try:
-                    if not at_step(number, supervisor.close, getattr(supervisor, sys.argv[1])):
+                    if not at_step(number, supervisor.close, lambda: CALLS[sys.argv[1]](supervisor)):
                         break
                 except RuntimeError as error:
                     assert "closed" in str(error)
@@ -205,7 +209,7 @@ def test_a_signal_handler_may_close_the_supervisor_at_any_step(call):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("call", ["current", "replace"])
+@pytest.mark.parametrize("call", ["use", "replace"])
 def test_ctrl_c_at_any_step_of_a_wait_leaves_the_supervisor_working(call):
     def interrupt():
         raise KeyboardInterrupt
@@ -214,10 +218,10 @@ def test_ctrl_c_at_any_step_of_a_wait_leaves_the_supervisor_working(call):
         for number in itertools.count():
             with oarlock.Supervisor(lambda session: session, 1, hosts=hosts) as supervisor:
                 try:
-                    if not at_step(number, interrupt, getattr(supervisor, call)):
+                    if not at_step(number, interrupt, partial(CALLS[call], supervisor)):
                         break
                 except KeyboardInterrupt:
-                    check_serves(supervisor.replace())
+                    check_serves(replaced(supervisor))
             assert leased(hosts) == [0]
     assert number > 3
 
@@ -225,9 +229,10 @@ def test_ctrl_c_at_any_step_of_a_wait_leaves_the_supervisor_working(call):
 def test_a_forked_child_neither_closes_nor_waits_for_its_parents_supervisor():
     source = """
         import os, sys, warnings, oarlock
+        from tests.support.fleet import state_of
         warnings.simplefilter("ignore", DeprecationWarning)
         with oarlock.Supervisor(lambda session: session, 1, standby=1) as supervisor:
-            session = supervisor.current()
+            session = state_of(supervisor)
             if not os.fork():
                 try:
                     supervisor.replace()
@@ -235,7 +240,7 @@ def test_a_forked_child_neither_closes_nor_waits_for_its_parents_supervisor():
                     print("forked" in str(error))
                 sys.exit()
             os.wait()
-            print(supervisor.current() is session, session.call(oarlock.size).get())
+            print(state_of(supervisor) is session, session.call(oarlock.size).get())
     """
     with rig.python(source) as program:
         assert program.output(60) == "True\nTrue 1\n"
@@ -250,7 +255,7 @@ def test_a_replacement_is_not_charged_with_the_old_standbys_set_up():
         time.sleep(7)
 
     with oarlock.Supervisor(set_up, 1, standby=1, patience_s=12) as supervisor:
-        supervisor.current()
+        state_of(supervisor)
         until(lambda: len(begun) == 2, 60)
         supervisor.replace()
         assert len(begun) >= 3
@@ -269,7 +274,7 @@ def test_the_ending_of_a_set_up_that_seemed_hung_is_reported():
             has_returned.set()
 
     with oarlock.Supervisor(set_up, 1, on_failure=failures.append) as supervisor:
-        supervisor.current()
+        state_of(supervisor)
         supervisor.replace()
         has_returned.wait(60)
         until(lambda: failures, 5)
@@ -290,7 +295,7 @@ def test_no_number_of_hung_calls_stops_a_supervisor(hanging, monkeypatch):
     with rig.fleet_of(12) as hosts:  # noqa: SIM117
         with oarlock.Supervisor(partial(call, "set_up"), 1, hosts=hosts, **options) as supervisor:
             try:
-                session, has_served = supervisor.current(), True
+                session, has_served = state_of(supervisor), True
                 for _ in range(10 if hanging == "on_failure" else 1):
                     session = successor_of(session, supervisor)
             finally:
@@ -300,7 +305,7 @@ def test_no_number_of_hung_calls_stops_a_supervisor(hanging, monkeypatch):
 def successor_of(session, supervisor):
     def ask():
         with contextlib.suppress(oarlock.OarlockError):
-            return supervisor.current()
+            return state_of(supervisor)
 
     Process(session.members[0].pid).kill()
     until(lambda: session.ending)
@@ -313,7 +318,7 @@ def test_a_set_up_that_hangs_does_not_keep_the_only_slots():
     options = {"patience_s": 10, "placement_timeout_s": 0.5, "on_failure": id}
     with rig.fleet_of(1) as hosts, Hanging(1) as set_up:  # noqa: SIM117
         with oarlock.Supervisor(set_up, 1, hosts=hosts, **options) as supervisor:
-            successor_of(supervisor.current(), supervisor)
+            successor_of(state_of(supervisor), supervisor)
             set_up.__exit__()
 
 
@@ -335,12 +340,12 @@ def test_a_preload_that_hangs_on_one_host_does_not_stop_recovery(standby, tmp_pa
             stalls[1].touch()
         options = {"hosts": hosts, "standby": standby, "preload": ["stalling"], "patience_s": 60}
         supervisor = stack.enter_context(oarlock.Supervisor(lambda session: session, 1, **options))
-        first = supervisor.current()
+        first = state_of(supervisor)
         assert hosts_of(first) == hosts[:1]
         until((tmp_path / "second.begun").exists, 60) if standby else stalls[0].touch()
         Process(first.members[0].pid).kill()
         until(lambda: first.ending)
-        assert hosts_of(supervisor.current()) == [hosts[0 if standby else 1]]
+        assert hosts_of(state_of(supervisor)) == [hosts[0 if standby else 1]]
 
 
 @pytest.mark.long
@@ -358,11 +363,11 @@ def test_a_replacements_preload_that_hangs_does_not_stop_a_drain(tmp_path, monke
             lambda session: session, 1, hosts=[first, stalling.host, last], preload=["stalling"]
         ) as supervisor,
     ):
-        supervisor.current()
-        replaced = pool.submit(supervisor.replace)
+        state_of(supervisor)
+        replacing = pool.submit(replaced, supervisor)
         until(begun.exists, 60)
         cli("drain", first)
-        assert hosts_of(replaced.result(60)) == [last]
+        assert hosts_of(replacing.result(60)) == [last]
 
 
 @pytest.mark.long
@@ -372,6 +377,6 @@ def test_a_preload_that_has_become_slow_gets_through(tmp_path, monkeypatch):
     )
     monkeypatch.syspath_prepend(tmp_path)
     with oarlock.Supervisor(lambda session: session, 1, preload=["slowing"]) as supervisor:
-        first = supervisor.current()
+        first = state_of(supervisor)
         (tmp_path / "slowing.py.slow").touch()
         successor_of(first, supervisor)

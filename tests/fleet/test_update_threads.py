@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from tests.fleet.test_update import Model, ask, load, serving
+from tests.fleet.test_update import Model, ask, load
 from tests.support.fleet import until
 
 
@@ -28,7 +28,7 @@ def by_join(_, model):
 @pytest.mark.parametrize("wait", [by_result, by_wait, by_join])
 def test_an_update_may_wait_for_a_thread_that_issues_its_commands(wait):
     with ThreadPoolExecutor(2) as pool, oarlock.Supervisor(Model, 1) as supervisor:
-        serving(supervisor)
+        supervisor.replace()
         supervisor.update(lambda model: wait(pool, model))
         assert ask(supervisor) == 1
 

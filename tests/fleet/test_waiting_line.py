@@ -31,6 +31,7 @@ from tests.support.fleet import (
     kept_address,
     signal_all,
     silent_hosts,
+    state_of,
     status_of,
     until,
 )
@@ -103,7 +104,7 @@ def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, mon
             oarlock.Session(1, hosts=hosts, placement_timeout_s=0.1).close()
         if then == "gets room":
             small.close()
-            check_serves(supervisor.current())
+            check_serves(state_of(supervisor))
         else:
             supervisor.close()
             oarlock.Session(1, hosts=hosts, placement_timeout_s=4).close()  # A place lapses after 6.5 s.
@@ -164,7 +165,7 @@ def test_a_service_can_move_while_a_new_session_waits_for_its_slots(reason, flee
         oarlock.Supervisor(lambda session: session, 2, hosts=fleet.hosts, patience_s=30) as supervisor,
         contextlib.ExitStack() as stack,
     ):
-        first = supervisor.current()
+        first = state_of(supervisor)
         for host in fleet.hosts:
             earlier = Reservation(Connector(host, load_secret()), deadline(60, "the test"))
             stack.callback(earlier.close)
@@ -174,8 +175,8 @@ def test_a_service_can_move_while_a_new_session_waits_for_its_slots(reason, flee
             supervisor.replace()
         else:
             assert cli("drain", hosts_of(first)[0]).returncode == 0
-        until(lambda: supervisor.current() is not first, 30)
-        check_serves(supervisor.current())
+        until(lambda: state_of(supervisor) is not first, 30)
+        check_serves(state_of(supervisor))
 
 
 def test_a_session_that_the_hosts_could_never_hold_delays_nobody(fleet, waiting):
@@ -195,12 +196,12 @@ def test_a_session_that_lost_a_host_goes_before_an_earlier_new_one(is_supervised
         owner = enter(
             oarlock.Supervisor(set_up, 2, **patient) if is_supervised else oarlock.Session(2, **patient)
         )
-        struck = owner.current() if is_supervised else owner
+        struck = state_of(owner) if is_supervised else owner
         new = pool.submit(oarlock.Session, 2, **patient)
         until(lambda: Urgency.NEW in waiting, 30)
         signal_all(process_tree(fleet.pids[1]), signal.SIGKILL)
         until(lambda: struck.ending, 30)
-        recovered = pool.submit(owner.current if is_supervised else owner.restart)
+        recovered = pool.submit(state_of, owner) if is_supervised else pool.submit(owner.restart)
         until(lambda: Urgency.RECOVERY in waiting, 30)
         occupant.close()
         assert hosts_of(recovered.result()) == fleet.hosts[:1] * 2 and not new.done()
@@ -223,7 +224,7 @@ def test_a_new_session_leaves_a_host_that_returns_to_the_recovery_that_waits(fau
         hosts = [other.host, struck.host]
         enter(oarlock.Session(1, hosts=hosts[:1]))
         supervisor = enter(oarlock.Supervisor(id, 1, hosts=hosts, placement_timeout_s=0.1, on_failure=id))
-        supervisor.current()
+        state_of(supervisor)
         new = pool.submit(oarlock.Session, 1, hosts=hosts, placement_timeout_s=100)
         until(lambda: waiting, 30)
         with host_paused(struck.pid):

@@ -14,6 +14,7 @@ import pytest
 
 import oarlock
 from tests.support import sessions as rig
+from tests.support.fleet import replaced, state_of
 from tests.support.processes import until
 
 
@@ -57,10 +58,10 @@ def test_every_generation_gets_the_present_data_however_it_was_read(how, preload
         rig.fleet_of(4) as hosts,
         oarlock.Supervisor(lambda session: session, 2, hosts=hosts, **options) as supervisor,
     ):
-        first = supervisor.current()
+        first = state_of(supervisor)
         assert evaluate(first, "SEEN") == [(1,) * 4] * 2
         publish(2)
-        start = {"restart": first.restart, "replace": supervisor.replace}.get(how)
+        start = {"restart": first.restart, "replace": lambda: replaced(supervisor)}.get(how)
         with start() if start else oarlock.Session(2, hosts=hosts, **options) as second:
             assert evaluate(second, "SEEN") == [(2,) * 4] * 2
 

@@ -9,19 +9,19 @@ import pytest
 
 import oarlock
 from tests.saved.values import LARGE, SMALL, check, save, stored_bytes
-from tests.support.fleet import cli, until
+from tests.support.fleet import cli, replaced, state_of, until
 
 
 def after_a_fault(supervisor, session):
     os.kill(session.members[0].pid, signal.SIGKILL)
     until(lambda: session.ending, 30)
-    return supervisor.current()
+    return state_of(supervisor)
 
 
 def test_a_local_supervisors_values_outlive_its_sessions():
     with oarlock.Supervisor(lambda session: session, 2, standby=1, on_failure=bool) as supervisor:
-        saves = {size_bytes: save(supervisor.current(), 1, size_bytes) for size_bytes in (SMALL, LARGE)}
-        for switch in (lambda: after_a_fault(supervisor, supervisor.current()), supervisor.replace):
+        saves = {size_bytes: save(state_of(supervisor), 1, size_bytes) for size_bytes in (SMALL, LARGE)}
+        for switch in (lambda: after_a_fault(supervisor, state_of(supervisor)), lambda: replaced(supervisor)):
             session = switch()
             for size_bytes, saved in saves.items():
                 check(session.restore(saved), 1, size_bytes)
@@ -35,19 +35,19 @@ def test_what_the_latest_update_restores_outlives_its_time_to_live_and_its_relea
             lambda each: {"session": each}, 1, hosts=fleet.hosts[1:], on_failure=bool
         ) as server,
     ):
-        server.current()
+        state_of(server)
         first = save(trainer, 1, LARGE, ttl_s=4)
         server.update(lambda state: state.update(weights=state["session"].restore(first)))
         first.release()
         time.sleep(5)
-        check(after_a_fault(server, server.current()["session"])["weights"], 1, LARGE)
+        check(after_a_fault(server, state_of(server)["session"])["weights"], 1, LARGE)
         second = save(trainer, 2)
         server.update(lambda state: state.update(weights=state["session"].restore(second)))
         until(lambda: stored_bytes(*fleet.pids) < LARGE)
         with pytest.raises(oarlock.Unavailable):
             server.update(lambda state: state.update(weights=state["session"].restore(first)))
         second.release()
-        check(server.current()["weights"], 2)
+        check(state_of(server)["weights"], 2)
         server.close()
         until(lambda: not stored_bytes(*fleet.pids))
 
@@ -57,7 +57,7 @@ def test_an_updates_value_is_kept_alive_on_a_host_that_was_listed_later(tmp_path
         old, serving, new = fleet.hosts
         (hosts := tmp_path / "hosts.txt").write_text(serving)
         with oarlock.Supervisor(lambda each: {"session": each}, 1, hosts=hosts, on_failure=bool) as server:
-            server.current()
+            state_of(server)
             hosts.write_text(f"{serving}\n{new}")
             with oarlock.Session(1, hosts=[old]) as trainer:
                 saved = save(trainer, 1, ttl_s=5)
@@ -65,12 +65,12 @@ def test_an_updates_value_is_kept_alive_on_a_host_that_was_listed_later(tmp_path
             assert not cli("drain", old, "--wait", "--to", new).returncode
             os.kill(fleet.pids[0], signal.SIGKILL)
             time.sleep(6)
-            check(after_a_fault(server, server.current()["session"])["weights"], 1)
+            check(after_a_fault(server, state_of(server)["session"])["weights"], 1)
 
 
 def test_updates_share_their_connections_to_a_holder():
     with oarlock.Supervisor(lambda each: each, 1) as supervisor:
-        saved, before = save(supervisor.current(), 1), len(os.listdir("/proc/self/fd"))
+        saved, before = save(state_of(supervisor), 1), len(os.listdir("/proc/self/fd"))
         for _ in range(30):
             supervisor.update(lambda session: session.restore(saved))
         assert len(os.listdir("/proc/self/fd")) < before + 15
@@ -79,7 +79,7 @@ def test_updates_share_their_connections_to_a_holder():
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="they have the last copies")
 def test_all_agents_can_stop_at_once_while_a_supervisor_keeps_released_weights(agents):
     with oarlock.Supervisor(lambda session: session, 1, hosts=agents.add(2)) as supervisor:
-        saved = save(supervisor.current(), 1)
+        saved = save(state_of(supervisor), 1)
         supervisor.update(lambda session: session.restore(saved))
         saved.release().result(60)
         for agent in agents.processes.values():
@@ -99,8 +99,8 @@ def test_set_up_can_restore_a_released_value_that_the_latest_update_keeps():
 
     latest, errors = [], []
     with oarlock.Supervisor(set_up, 1) as supervisor:
-        latest.append(saved := save(supervisor.current(), 1))
+        latest.append(saved := save(state_of(supervisor), 1))
         supervisor.update(lambda session: session.restore(saved))
         saved.release().result(60)
-        after_a_fault(supervisor, supervisor.current())
+        after_a_fault(supervisor, state_of(supervisor))
     assert not errors

@@ -48,21 +48,23 @@ class Fault(StrEnum):
 
 
 class _SupervisedServer:
-    """A `serving.StepServer` that asks the supervisor for the session before each command."""
+    """A `serving.StepServer` that issues each command in a `use` block of its own."""
 
     dtype: DTypeLike = oarlock_tasks.STEP_DTYPE
     errors: tuple[type[Exception], ...] = ()
 
-    def __init__(self, current: Callable[[], tuple[SessionSystem, oarlock.Ref]], workers: int) -> None:
-        self._current, self.workers = current, workers
+    def __init__(
+        self, supervisor: oarlock.Supervisor[tuple[SessionSystem, oarlock.Ref]], workers: int
+    ) -> None:
+        self._use, self.workers = supervisor.use, workers
         self._numbers = itertools.count()
         self.finished_at: dict[int, float] = {}
         self.first_used_at: dict[str, float] = {}
         """By generation."""
 
     def note(self, number: int, key: int) -> None:
-        with contextlib.suppress(oarlock.SessionEnded):
-            self._current()[0].note(number, key)
+        with contextlib.suppress(oarlock.SessionEnded), self._use() as (system, _):
+            system.note(number, key)
 
     def step(self, stream: int, x: Array, done: Done) -> None:
         def finish(result: Array | None) -> None:
@@ -72,14 +74,19 @@ class _SupervisedServer:
 
         number = next(self._numbers)
         try:
-            system = self._current()[0]
-            self.first_used_at.setdefault(system.session.generation, time.perf_counter())
-            system.step(stream, x, finish)
+            with self._use() as (system, _):
+                self.first_used_at.setdefault(system.session.generation, time.perf_counter())
+                system.step(stream, x, finish)
         except oarlock.SessionEnded:
             done(None)
 
     def wait(self, timeout_s: float) -> None:
         time.sleep(min(timeout_s, 0.01))
+
+
+def _serving(supervisor: oarlock.Supervisor[tuple[SessionSystem, oarlock.Ref]]) -> oarlock.Session:
+    with supervisor.use() as (system, _):
+        return system.session
 
 
 def _signal_all(pids: list[int], number: int) -> None:
@@ -164,12 +171,12 @@ def failover(
         supervisor = oarlock.Supervisor(
             set_up, layout.workers, hosts=hosts, transport=layout.transport, standby=standby
         )
-        first = stack.enter_context(supervisor).current()[0].session
+        first = _serving(stack.enter_context(supervisor))
         labels = layout.labels(first)
         if not all(ready.acquire(timeout=600) for _ in range(1 + standby)):
             raise TimeoutError("the standby could not be set up")
         typer.echo(f"serving on {', '.join(dict.fromkeys(m.host for m in first.members))}", err=True)
-        server = _SupervisedServer(supervisor.current, layout.workers)
+        server = _SupervisedServer(supervisor, layout.workers)
         loop, hit = OpenLoop(server, load), _prepare(fault, first, agents, stack)
         striker, is_over = stack.enter_context(ThreadPoolExecutor(1)), threading.Event()
         stack.callback(is_over.set)
@@ -190,7 +197,7 @@ def failover(
             "lost_steps": waits_s.count(math.inf),
             "longest_gap_s": max(after - before for before, after in itertools.pairwise(moments)),
             "p50_ms": percentile(waits_s, 50) * 1000,
-            "switched": supervisor.current()[0].session is not first,
+            "switched": _serving(supervisor) is not first,
             "switched_after_s": [round(at - struck_at, 2) for at in switched_at],
         }
         with contextlib.suppress(oarlock.SessionClosed):  # Steps that are still queued count as lost.

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import weakref
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -11,36 +9,11 @@ from typing import Any, Generic, TypeVar
 
 from oarlock._controller.saved.handle import Claim
 from oarlock._controller.session import Session
-from oarlock._controller.supervision.blocks import Blocks, Gate
+from oarlock._controller.supervision.blocks import Blocks
 from oarlock._protocol.pace import Pace, Slow
 from oarlock._protocol.spec import Node
 
 _T = TypeVar("_T")
-
-
-class Loan:
-    """One call of `current`. It lasts until its thread or task asks again, or ends."""
-
-    on_drop: weakref.ref[Loan] | None = None
-
-    def give_back(self) -> None:
-        """Its thread or task asks again. One that just ends may have fetched the session for another."""
-        self.on_drop = None
-
-
-class Loans:
-    """Those of one session. Any thread may take one, in one step."""
-
-    def __init__(self) -> None:
-        self.open: set[weakref.ref[Loan]] = set()
-        self.dropped = deque[object](maxlen=1)
-        """Has an item once a loan has ended without being given back."""
-
-    def take(self) -> Loan:
-        loan = Loan()
-        self.open.add(weakref.ref(loan, self.open.discard))
-        loan.on_drop = weakref.ref(loan, self.dropped.append)
-        return loan
 
 
 def hosts_of(session: Session) -> list[str]:
@@ -90,17 +63,7 @@ class Replica(Generic[_T]):
     seat: int = 0
     """Decides which keys it serves. Whichever takes its place takes that too."""
     blocks: Blocks = field(default_factory=Blocks)
-    loans: Loans = field(default_factory=Loans)
-    is_lent: bool = False
-    """It has been handed out with no block, so nothing says when those requests end."""
     move: Move | None = None
-
-    def hold(self, gate: Gate | None) -> None:
-        """Any thread may, in one step. It must then check that the replica is still open."""
-        if gate:
-            self.blocks.add(gate)
-        else:
-            self.is_lent = True
 
     @property
     def is_draining(self) -> bool:

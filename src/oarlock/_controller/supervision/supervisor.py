@@ -17,7 +17,6 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Hashable, Iterator
-from contextvars import ContextVar
 from functools import partial
 from types import TracebackType
 from typing import Any, Generic, Self, TypeVar
@@ -26,7 +25,7 @@ from oarlock._controller.meters import show_replicas
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.replica import Loan, Replica, Update
+from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
 from oarlock._controller.supervision.routing import fittest
@@ -104,7 +103,6 @@ class Supervisor(Generic[_T]):
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
         self._builder = Builder(set_up, on_failure, workers, options, roster.is_awaited)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
-        self._loan: ContextVar[Loan | None] = ContextVar("oarlock_loan")
 
     @property
     def serving(self) -> int:
@@ -140,24 +138,16 @@ class Supervisor(Generic[_T]):
 
         That is the replica of `key`, unless it is much busier than the rest, and otherwise the least busy.
         While the block lasts, no update runs on that session, and a switch leaves it for `retire_timeout_s`.
-        Entering waits and raises as `current` does, or raises `TimeoutError` after `timeout_s`.
+        Nothing else holds a session.
+
+        Entering waits through endings and a full fleet for `patience_s`, then raises the last error, or
+        `TimeoutError` if a `set_up` is still running. With `timeout_s`, it raises `TimeoutError` after that
+        long. Any other error is raised at once. The next block tries again.
         """
         if timeout_s is not None and not timeout_s >= 0:
             raise ValueError(f"timeout_s must be a number of seconds, or None, not {timeout_s!r}")
         wishes = None if key is None else hash(key), timeout_s
         return Use(partial(self._take, *wishes), partial(self._take_async, *wishes))
-
-    def current(self) -> _T:
-        """What `set_up` returned for the replica that has served longest. Blocks until there is one.
-
-        Waits through endings and a full fleet for `patience_s`, then raises the last error, or `TimeoutError`
-        if a `set_up` is still running. Any other error is raised at once. The next call tries again.
-        """
-        return self._take(None, None, None)
-
-    async def current_async(self) -> _T:
-        """`current`, without blocking the event loop."""
-        return await self._take_async(None, None, None)
 
     def update(self, fn: Callable[[_T], object]) -> None:
         """Runs `fn` with what `set_up` returned, on each session between its `use` blocks, and on later ones.
@@ -184,54 +174,47 @@ class Supervisor(Generic[_T]):
             )
         return Waiter(self._patience_s, update=Update(fn))
 
-    def replace(self) -> _T:
-        """Discards the standbys, and switches each replica in turn to a new session. Returns as `current`.
+    def replace(self) -> None:
+        """Discards the standbys, and switches each replica in turn to a new session. Waits as `use` does.
 
         An old session serves until its switch. If this raises, those that it has not reached go on serving.
         """
-        return self._hand_over(self._wait(Waiter(self._patience_s, replaces=True)), None)
+        self._wait(Waiter(self._patience_s, replaces=True))
 
-    async def replace_async(self) -> _T:
+    async def replace_async(self) -> None:
         """`replace`, without blocking the event loop."""
-        return self._hand_over(await self._wait_async(Waiter(self._patience_s, replaces=True)), None)
+        await self._wait_async(Waiter(self._patience_s, replaces=True))
 
-    def _take(self, key_hash: int | None, timeout_s: float | None, gate: Gate | None) -> _T:
+    def _take(self, key_hash: int | None, timeout_s: float | None, gate: Gate) -> _T:
         if replica := self._hold_open_replica(key_hash, gate):
             return self._hand_over(replica, gate)
         waiter = self._request(key_hash, timeout_s, gate)
         return self._hand_over(self._wait(waiter), gate, waiter.is_inner)
 
-    async def _take_async(self, key_hash: int | None, timeout_s: float | None, gate: Gate | None) -> _T:
+    async def _take_async(self, key_hash: int | None, timeout_s: float | None, gate: Gate) -> _T:
         if replica := self._hold_open_replica(key_hash, gate):
             return self._hand_over(replica, gate)
         waiter = self._request(key_hash, timeout_s, gate)
         return self._hand_over(await self._wait_async(waiter), gate, waiter.is_inner)
 
-    def _request(self, key_hash: int | None, timeout_s: float | None, gate: Gate | None) -> Waiter[_T]:
+    def _request(self, key_hash: int | None, timeout_s: float | None, gate: Gate) -> Waiter[_T]:
         return Waiter(self._patience_s if timeout_s is None else math.inf, gate, timeout_s, key_hash)
 
-    def _hand_over(self, replica: Replica[_T], gate: Gate | None, is_inner: bool = False) -> _T:
-        if not gate:
-            self._replace_loan(replica.loans.take())
-        elif not is_inner:  # A chain of blocks that let each other in would starve an update.
+    def _hand_over(self, replica: Replica[_T], gate: Gate, is_inner: bool = False) -> _T:
+        if not is_inner:  # A chain of blocks that let each other in would starve an update.
             note_inside(gate)
         return replica.value
 
-    def _replace_loan(self, loan: Loan | None) -> None:
-        if last := self._loan.get(None):
-            last.give_back()
-        self._loan.set(loan)
-
-    def _hold_open_replica(self, key_hash: int | None, gate: Gate | None) -> Replica[_T] | None:
+    def _hold_open_replica(self, key_hash: int | None, gate: Gate) -> Replica[_T] | None:
         """Returns None if the scheduler may have something to do about it."""
         self._check_open()
         roster = self._roster
-        replica = roster.pick(key_hash, is_block=gate is not None)
+        replica = roster.pick(key_hash)
         if not replica or self._scheduler.is_suspended:
             return None
         if roster.standbys and not replica.is_sound:
             return None
-        replica.hold(gate)
+        replica.blocks.add(gate)
         if replica in roster.open:  # The scheduler closes it before it counts, so one of us sees the other.
             return replica
         replica.blocks.discard(gate)
@@ -283,7 +266,6 @@ class Supervisor(Generic[_T]):
         is_a_job = any(job.thread is threading.current_thread() for job in list(self._scheduler.jobs))
         if is_a_job and (waiter.replaces or waiter.update or not (self.serving or self._roster.standbys)):
             raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
-        self._replace_loan(None)
         waiter.wake = wake
         try:
             self._scheduler.ask(waiter)
