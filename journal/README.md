@@ -60,6 +60,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Only tested class hooks travel](only-tested-class-hooks-travel.md) | A script's class is refused if a library's untested hook took part in making it. |
 | [A module that travels by value has no state](a-copied-module-has-no-state.md) | One with an assigned or mutable global is refused. |
 | [Modules are sent as files](modules-sent-as-files.md) | With `py_modules`, a module keeps its state and its data files. |
+| [A tensor travels with its gradient and hooks](a-tensor-travels-with-its-gradient.md) | What the tensor holds goes with it, and its graph stays. |
 
 ### Collectives and messages
 
@@ -169,6 +170,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | Entry | In short |
 |---|---|
 | [A torch.distributed backend in Python](torch-backend.md) | A Python `ProcessGroup`, which an import hook registers, is tied to no one build of torch. |
+| [A traced barrier is recorded or refused](a-traced-barrier.md) | Only plain `make_fx` makes a graph that really waits. |
 | [Who runs a nonblocking operation](nonblocking-operations.md) | Whoever waits for it, or else a background thread. |
 | [A stream for each of a script's process groups](a-stream-for-each-process-group.md) | Each group has its own order of collectives, as with gloo. |
 | [Taking Python from around a sum](cold-python-around-a-sum.md) | A model's weights push Python out of the caches, so a sum's checks moved to C. |
@@ -844,7 +846,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An imported logging function cost a script its save](an-imported-logger-cost-a-script-its-save.md) | A library's function is judged by its name, however it was imported. |
 | [A third check of 0.8.0](a-third-check-of-0.8.md) | Fourteen finds, and 31 more in their fixes. |
 | [A global that a function had set met newer code](a-configured-global-met-new-code.md) | The comparison of a sent module's globals excused those that its functions assign |
-| [A tensor's gradient stays behind](gradients-stay-behind.md) | Open: both ways to change it break programs that follow the manual |
+| [A tensor's gradient stayed behind](gradients-stay-behind.md) | Why 0.8.0 left it |
 | [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |
 | [An old lambda brings a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Open: closures, defaults and globals that a worker lacks are not compared |
 | [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Open: only Oarlock's unread errors fail an update |

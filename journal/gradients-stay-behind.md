@@ -9,4 +9,4 @@
 **Why it is open.** 0.7.0's manual says that gradients do not travel. A program that runs a trial pass on the controller, and then sends its model, relies on that: a gradient that came along would be added to the workers' first step, which is a new wrong answer.
 A refusal would stop each fetch and save of a model after `optimizer.step()`. Nothing in a tensor says whether its gradient is still wanted. Neither change was made.
 
-**Test.** `test_a_tensor_keeps_its_accumulated_gradient`, an expected failure.
+**Closed in 0.9.0,** where [the gradient travels](a-tensor-travels-with-its-gradient.md), with an upgrade step.

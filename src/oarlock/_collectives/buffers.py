@@ -13,7 +13,7 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec.tensors import is_tensor, to_array
-from oarlock._compat.torch_tensors import note_write
+from oarlock._compat.torch_tensors import has_training_state, note_write
 
 _BLOCK_BYTES = 4 << 20
 _MAX_DTYPE_CHARS, _MAX_DIMENSIONS = 200, 64
@@ -66,7 +66,7 @@ def is_plain(value: Any) -> bool:
 def is_like_new(tensor: Any) -> bool:
     """Whether a dense tensor differs only in its elements from one that `new_tensor` makes."""
     is_fresh: bool = tensor.untyped_storage().resizable() and not tensor.requires_grad and not vars(tensor)
-    return is_fresh and tensor.stride() == _new_strides(tensor.shape)
+    return is_fresh and tensor.stride() == _new_strides(tensor.shape) and not has_training_state(tensor)
 
 
 @functools.lru_cache(512)
