@@ -41,7 +41,7 @@ class StoredClass(NamedTuple):
     own_orders: dict[str, tuple[str, ...]]
     """Those that it does not inherit. They tell a named tuple from a subclass of the same name."""
     markers: dict[bytes, set[str]]
-    """By uid, any attributes and globals that hold each bare `object()` which it shares with the value."""
+    """By uid, the attributes, globals and `=defaults` that hold each bare `object()` of the value."""
     needs: set[bytes]
     """The uids of the classes that it or its methods refer to."""
     is_in_value: bool
@@ -110,7 +110,9 @@ def _classes_in(package: bytes, values_markers: set[bytes]) -> Iterator[StoredCl
 
 
 def _names_of(markers: set[bytes], words: list[Any]) -> dict[bytes, set[str]]:
-    named = [*_attributes(words).items()]
+    named = [*(attributes := _attributes(words)).items()]
+    if type(defaults := attributes.get("_field_defaults")) is dict:  # A named tuple's
+        named += [(f"={name}", each) for name, each in defaults.items()]
     for each in words:
         match each:
             case (bytes(), dict(values)):  # The globals of one namespace, in `methods.Values`

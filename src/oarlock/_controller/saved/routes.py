@@ -1,6 +1,7 @@
-"""Where a program keeps an object that has no name of its own, so that its next run can find the like.
+"""Where a program keeps a class that its name does not lead to, so that its next run can find the like.
 
 A search gives every route or raises. Of only some, all might go through variables that will hold another.
+Handles of 0.8.0 also have routes to markers.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ import time
 import types
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterator, Mapping
-from typing import Any, NamedTuple, TypeAlias, TypeVar, cast
+from typing import Any, TypeAlias, TypeVar, cast
 
 import numpy as np
 
@@ -36,12 +37,6 @@ _recent: dict[object, tuple[float, Any]] = {}
 
 class TooMuchData(Exception):
     """A search could not finish."""
-
-
-class Place(NamedTuple):
-    route: Route
-    path: tuple[Any, ...]
-    """The variable's value, and then what each step leads to."""
 
 
 def lately(key: object, search: Callable[[], _T]) -> _T:
@@ -74,21 +69,23 @@ def route_to_class(cls: type) -> Route:
     return route if follow(route := (module, *cls.__qualname__.split(".")), sys.modules) is cls else ()
 
 
-def places_of(wanted: Collection[int], roots: Mapping[str, object]) -> Iterator[Place]:
+def places_of(wanted: Collection[int], roots: Mapping[str, object]) -> Iterator[tuple[Route, object]]:
     """Of the objects with those ids, behind the variables of those modules and classes."""
     variables = _variables_of(roots) if wanted else {}
     holders = _holders(wanted, [*variables.values()])
-    queue = [Place(route, (each,)) for route, each in variables.items() if id(each) in holders]
+    queue: list[tuple[Route, tuple[Any, ...]]] = [
+        (route, (each,)) for route, each in variables.items() if id(each) in holders
+    ]
     for route, path in queue:
         if len(queue) > _MOST_STEPS + len(wanted):
             raise TooMuchData
         if id(owner := path[-1]) in wanted:
-            yield Place(route, path)
+            yield route, owner
         named = _members(owner)
         passed = {*map(id, named.values()), id((state_of(owner) or [None])[0])}
         for key, each in [*named.items(), *((None, e) for e in _referents(owner) if id(e) not in passed)]:
             if id(each) in holders and not any(each is earlier for earlier in path):
-                queue.append(Place((*route, key), (*path, each)))
+                queue.append(((*route, key), (*path, each)))
 
 
 def _holders(wanted: Collection[int], values: list[object]) -> set[int]:
