@@ -118,6 +118,9 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 |---|---|
 | [Saved values](saved-values.md) | Agents keep workers' values in memory, on several hosts, and no byte passes through a controller. |
 | [Who makes a lost copy again](repairing-saved-values.md) | The holders do, with no controller or directory. |
+| [A marker is saved by name, or not at all](a-marker-is-saved-by-name.md) | The search of containers is gone. It also proves that some of 0.7.0's markers have no name. |
+| [Silence ends no claim](silence-ends-no-claim.md) | Only a release or a death that is seen does, so operators get `oarlock release`. |
+| [A renewal that reaches nobody](a-renewal-that-reaches-nobody.md) | It raises. No runtime could keep that value and still honour `ttl_s`. |
 
 ### Placement and supervision
 

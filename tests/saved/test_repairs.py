@@ -187,7 +187,7 @@ def test_a_released_claim_is_not_revived_by_a_holder_that_missed_the_release():
     holds.renew("save", "update", 1)
     holds.release("save", "", 2)
     assert holds.share(Share("save", "a:1", "b:1", 2, {}, {"": 900}, ()), 3).released == ("",)
-    assert hold.claims == {"update": 601, "update/0": 1 + 24 * 3600}
+    assert hold.claims == {"update": 601, "update/0": float("inf")}
 
 
 def test_equal_parts_take_room_once_until_the_last_save_of_them_goes():

@@ -25,6 +25,7 @@ from oarlock.bench.fleet import fleet
 from oarlock.bench.subcommands import app as bench
 from oarlock.bench.transfer_subcommands import beside, load, swap
 from oarlock.cli.drain import drain
+from oarlock.cli.release import release
 from oarlock.cli.run import SETTINGS, run
 from oarlock.cli.status import status
 from oarlock.errors import OarlockError
@@ -36,6 +37,7 @@ app.add_typer(bench, name="bench")
 app.command(context_settings=SETTINGS)(run)
 app.command()(status)
 app.command()(drain)
+app.command()(release)
 
 
 def _listen(address: str) -> socket.socket:

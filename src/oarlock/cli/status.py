@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import os
 import time
 from collections import Counter
@@ -20,7 +21,7 @@ from oarlock._io.addresses import listen_on_loopback
 from oarlock._io.frames import decoder_for
 from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
-from oarlock._protocol.agent import Ending, SavedStatus
+from oarlock._protocol.agent import Ending, SavedStatus, SavedValue
 from oarlock._protocol.health import STATUS, MemberStatus, spans
 from oarlock.cli.survey import survey
 from oarlock.errors import ControllerLost
@@ -30,6 +31,10 @@ _ENDINGS_SHOWN = 10
 _TELLING_PART = 8
 """Characters of an id. Fewer may be, by chance, the name of a session whose hosts do not answer."""
 _TEXT = decoder_for(str)
+Hosts = Annotated[
+    str | None,
+    typer.Option(help="host:port,host:port or a hosts file. Default: OARLOCK_HOSTS, else this machine."),
+]
 
 
 class HostRow(msgspec.Struct):
@@ -64,6 +69,26 @@ class Fleet(msgspec.Struct):
     """Oldest first, and each generation once."""
 
 
+def addresses_in(hosts: str | None) -> Sequence[str]:
+    if hosts is not None:
+        return hosts_in_setting(hosts, "--hosts")
+    if os.environ.get("OARLOCK_HOSTS"):
+        return hosts_from_env()
+    with listen_on_loopback() as loopback:
+        return [parse_host(loopback.getsockname()[0])]
+
+
+def merged(lists: Iterable[list[SavedValue]]) -> dict[str, SavedValue]:
+    """By id. A supervisor is silent only if it is to all the hosts."""
+    values: dict[str, SavedValue] = {}
+    for each in itertools.chain(*lists):
+        whole = values.setdefault(each.id, SavedValue(each.id, each.owner))
+        whole.size_bytes += each.size_bytes
+        whole.supervisors = sorted(heard := {*whole.supervisors, *each.supervisors})
+        whole.silent_supervisors = sorted({*whole.silent_supervisors, *each.silent_supervisors} - heard)
+    return values
+
+
 def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
     agents = set[str]()
     rows: list[HostRow] = []
@@ -95,13 +120,13 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
     return Fleet(rows, list(sessions.values()), sorted(first.values(), key=lambda each: each.ended_at))
 
 
-def _printable(text: str) -> str:
+def printable(text: str) -> str:
     return "".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text)
 
 
 def _print_table(headings: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
     """A row is a line, so that addresses can be copied. Rich's tables take seconds over a large fleet."""
-    table = [headings, *([_printable(str(cell)).replace("\n", "\\n") for cell in row] for row in rows)]
+    table = [headings, *([printable(str(cell)).replace("\n", "\\n") for cell in row] for row in rows)]
     widths = [max(map(cell_len, column)) for column in zip(*table, strict=True)]
     print("\n".join("  ".join(map(set_cell_size, row, widths)) for row in table))
 
@@ -113,6 +138,16 @@ def _print_endings(endings: list[Ending]) -> None:
     _print_table(
         ("ended", "session", "name", "ending", "cause"),
         ((when(e), e.generation, e.name, e.error, e.cause.partition("\n")[0]) for e in endings),
+    )
+
+
+def print_values(values: Iterable[SavedValue]) -> None:
+    def keepers(value: SavedValue) -> str:
+        return ", ".join([*value.supervisors, *(f"{each} (silent)" for each in value.silent_supervisors)])
+
+    _print_table(
+        ("value", "owner", "in all copies", "kept by the supervisor in"),
+        ((each.id, each.owner, decimal(each.size_bytes), keepers(each)) for each in values),
     )
 
 
@@ -148,6 +183,11 @@ def _print_fleet(fleet: Fleet) -> None:
         _print_table(
             ("owner", "saved, in all copies"), ((n, decimal(size)) for n, size in owners.most_common())
         )
+    values = merged(host.saved.listed or [] for host in hosts).values()
+    if stranded := [each for each in values if each.silent_supervisors]:
+        print()
+        print_values(stranded)
+        print("If a silent supervisor has gone for good, `oarlock release VALUE` frees what it kept.")
     if fleet.endings:
         print()
         _print_endings(fleet.endings[-_ENDINGS_SHOWN:])
@@ -158,12 +198,12 @@ def _print_fleet(fleet: Fleet) -> None:
     )
     for host in hosts:
         if host.problem:
-            print(_printable(f"{host.host}: {host.problem}"))
+            print(printable(f"{host.host}: {host.problem}"))
         if count := host.saved.short_values:
-            print(_printable(f"{host.host}: {count} saved values lack a copy. {host.saved.problem}"))
+            print(printable(f"{host.host}: {count} saved values lack a copy. {host.saved.problem}"))
         if count := host.saved.broken_values:
             text = "saved values lack a copy of one part on any host that it can reach, and may be lost"
-            print(_printable(f"{host.host}: {count} {text}"))
+            print(printable(f"{host.host}: {count} {text}"))
 
 
 def _print_members(members: list[MemberStatus]) -> None:
@@ -183,10 +223,10 @@ def _print_members(members: list[MemberStatus]) -> None:
         ),
     )
     for text in dict.fromkeys(m.slow_host for m in members if m.slow_host):
-        print(_printable(f"\n{text}"))
+        print(printable(f"\n{text}"))
     for m in members:
         if m.slowdown:
-            print(_printable(f"\nrank {m.rank} on {m.host} is {m.slowdown:.0%} slower than the others"))
+            print(printable(f"\nrank {m.rank} on {m.host} is {m.slowdown:.0%} slower than the others"))
 
 
 def _find(fleet: Fleet, wanted: str) -> SessionRow:
@@ -203,12 +243,12 @@ def _find(fleet: Fleet, wanted: str) -> SessionRow:
         problems = "".join(f"\n  {each.host}: {each.problem}" for each in silent)
         earlier = f"\nThe others know only that {last}" if last else ""
         doubt = f"0 running sessions match {wanted!r}, but it may run on a host that could not be reached:"
-        raise ValueError(_printable(doubt + problems + earlier))
+        raise ValueError(printable(doubt + problems + earlier))
     if not found and last:
-        raise ValueError(_printable(last))
+        raise ValueError(printable(last))
     if len(found) != 1:
         ids = "".join(f"\n  {session.generation}" for session in found)
-        raise ValueError(_printable(f"{len(found)} running sessions match {wanted!r}{ids}"))
+        raise ValueError(printable(f"{len(found)} running sessions match {wanted!r}{ids}"))
     return found[0]
 
 
@@ -225,10 +265,7 @@ def status(
     session: Annotated[
         str | None, typer.Argument(help="A session's name, or any unique part of its generation.")
     ] = None,
-    hosts: Annotated[
-        str | None,
-        typer.Option(help="host:port,host:port or a hosts file. Default: OARLOCK_HOSTS, else this machine."),
-    ] = None,
+    hosts: Hosts = None,
     stack: Annotated[
         list[int] | None, typer.Option(min=0, metavar="RANK", help="Also show this worker's Python stack.")
     ] = None,
@@ -237,15 +274,8 @@ def status(
     """Shows a fleet's hosts, sessions and recent endings, or what one session's workers are doing."""
     if stack and session is None:
         raise typer.BadParameter("name the session whose worker you mean", param_hint="--stack")
-    if hosts is not None:
-        addresses = hosts_in_setting(hosts, "--hosts")
-    elif os.environ.get("OARLOCK_HOSTS"):
-        addresses = hosts_from_env()
-    else:
-        with listen_on_loopback() as loopback:
-            addresses = [parse_host(loopback.getsockname()[0])]
     secret = load_secret()
-    fleet = query_fleet(addresses, secret)
+    fleet = query_fleet(addresses_in(hosts), secret)
     answered = any(row.state != "unreachable" for row in fleet.hosts)
     if session is None or not answered:
         _print_json(**msgspec.structs.asdict(fleet)) if as_json else _print_fleet(fleet)
@@ -257,10 +287,10 @@ def status(
     stacks = {rank: _stack(found, rank, secret) for rank in stack or ()}
     if as_json:
         return _print_json(**msgspec.structs.asdict(found), members=members, stacks=stacks)
-    print(_printable(f"session {found.generation}, controller {found.controller}, store {found.store}\n"))
+    print(printable(f"session {found.generation}, controller {found.controller}, store {found.store}\n"))
     _print_members(members)
     for rank, text in stacks.items():
-        print(f"\nrank {rank}:\n{_printable(text.rstrip())}")
+        print(f"\nrank {rank}:\n{printable(text.rstrip())}")
 
 
 def _print_json(**fields: Any) -> None:

@@ -8,7 +8,7 @@ from __future__ import annotations
 import contextlib
 import multiprocessing
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -28,28 +28,32 @@ _MAX_AT_ONCE = 256
 _LEAST_SHARE = 128
 
 
-def survey(hosts: Sequence[str], secret: bytes, timeout_s: float) -> list[Reply]:
-    """In the order of `hosts`. It may fork, so it is for a program that has no other threads."""
+def survey(hosts: Sequence[str], secret: bytes, timeout_s: float, saved: Sequence[str] = ()) -> list[Reply]:
+    """In the order of `hosts`. It may fork, so it is for a program that has no other threads.
+
+    `saved` has the owners or ids of values to list.
+    """
+    ask_all = partial(_ask_all, Hello("status", body="\0".join(saved).encode()), secret, timeout_s)
     if (count := min(usable_cores(), len(hosts) // _LEAST_SHARE)) < 2:
-        return _ask_all(secret, timeout_s, hosts)
+        return ask_all(hosts)
     tls.load_library()
     shares = [[*map(str, hosts[first::count])] for first in range(count)]
     with naming_limits(), ProcessPoolExecutor(count, multiprocessing.get_context("fork")) as pool:
-        replies = list(pool.map(partial(_ask_on_core, secret, timeout_s), shares, os.sched_getaffinity(0)))
+        replies = list(pool.map(partial(_ask_on_core, ask_all), shares, os.sched_getaffinity(0)))
     return [replies[at % count][at // count] for at in range(len(hosts))]
 
 
-def _ask_on_core(secret: bytes, timeout_s: float, hosts: Sequence[str], core: int) -> list[Reply]:
+def _ask_on_core(ask_all: Callable[..., list[Reply]], hosts: Sequence[str], core: int) -> list[Reply]:
     with contextlib.suppress(OSError):
         os.sched_setaffinity(0, [core])  # Passing the GIL between cores would double the cost.
-    return _ask_all(secret, timeout_s, hosts)
+    return ask_all(hosts)
 
 
-def _ask_all(secret: bytes, timeout_s: float, hosts: Sequence[str]) -> list[Reply]:
+def _ask_all(hello: Hello, secret: bytes, timeout_s: float, hosts: Sequence[str]) -> list[Reply]:
     def ask(host: str) -> Reply:
         connector = Connector(host, secret)
         try:
-            status = connector.query(Hello("status"), HOST_STATUS, timeout_s)
+            status = connector.query(hello, HOST_STATUS, timeout_s)
         except OarlockError as error:
             if type(error) is ResourceExhausted:  # This process's own limit, not the host's.
                 raise

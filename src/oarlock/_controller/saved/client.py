@@ -26,7 +26,7 @@ from oarlock._os.limits import naming_limits
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 from oarlock._protocol.hold_addresses import translate
-from oarlock._protocol.holds import HELD, ROUTE, STAND_IN_S, Held, Release
+from oarlock._protocol.holds import HELD, ROUTE, Held, Release
 from oarlock._protocol.timing import PING_S
 from oarlock.errors import OarlockError
 
@@ -68,7 +68,7 @@ class HoldsClient:
             if isinstance(answer, Held):
                 for other in {*answer.hosts} - asked:
                     ask(other)
-            elif (waited_s := time.monotonic() - began_s) < min(within_s, STAND_IN_S):
+            elif (waited_s := time.monotonic() - began_s) < within_s:
                 self.loop.after(max(_RETRY_S, waited_s * _BACK_OFF), partial(ask, host))
 
         hear("", Held(hosts=list(hosts)))
