@@ -24,7 +24,7 @@ _TOWERS = {"vision_config": re.compile("vision|visual|image"), "audio_config": r
 class Config(NamedTuple):
     model: Section
     quantization: Section
-    error: Exception | None = None
+    error: str = ""
     """What kept it from being read. Only some rules need it, and other programs have a config.json too."""
 
 
@@ -53,7 +53,7 @@ def read_config(checkpoint: Path) -> Config:
     except (OSError, ValueError) as error:
         if exhaustion(error):
             raise
-        return Config({}, {}, error)
+        return Config({}, {}, str(error))
     return Config(model, quantization)
 
 

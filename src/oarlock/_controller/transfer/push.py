@@ -236,6 +236,8 @@ class _Push:
         by_name: dict[str, Value] = {}
         for value, each in zip(to_name, digests, strict=True):
             value.digests, value.shard.name = each, name_of(each)
+            if isinstance(value.serialized, CheckpointShare) and value.serialized.on_named:
+                value.serialized.on_named(value.shard.name, value.shard.size_bytes)
             if (first := by_name.setdefault(value.shard.name, value)) is not value:
                 first.ranks += value.ranks
                 first.shard.shared = True

@@ -7,13 +7,16 @@ and a stale digest would have hosts serve old weights from their caches.
 from __future__ import annotations
 
 import math
+import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from oarlock._codec.tensor_slices import FileVersion, TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
-from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of
+from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of, name_of
 
 _FEW_PIECES = 64
 
@@ -26,9 +29,32 @@ Read = Callable[[Serialized, Callable[[], None]], None]
 class CheckpointShare(Serialized):
     """A worker's slices of a checkpoint. A host that has the same files can make the same bytes."""
 
-    def __init__(self, slices: dict[str, TensorSlice], versions: Mapping[str, FileVersion]) -> None:
+    def __init__(
+        self,
+        slices: dict[str, TensorSlice],
+        versions: Mapping[str, FileVersion],
+        links: Mapping[str, str],
+        on_named: Callable[[str, int], None] | None,
+    ) -> None:
+        """`links` has other paths of files, for hosts. `on_named` gets the name and size, and may raise."""
         super().__init__(lazy_arrays(slices, versions), canonical=True)
-        self.slices = slices
+        self.on_named, self.slices = on_named, slices
+        if links:
+            self.slices = {
+                name: replace(part, encoded_path=os.fsencode(links.get(part.path, part.path)))
+                for name, part in slices.items()
+            }
+
+    def report_name(self, read: Callable[[int, int], memoryview]) -> None:
+        """For a share that is not pushed. `read` gives a range of its bytes."""
+        if self.on_named:
+            bounds = (chunk_bounds(self.size_bytes, index) for index in range(chunk_count(self.size_bytes)))
+            self.on_named(name_of([digest_of([read(*each)]) for each in bounds]), self.size_bytes)
+
+    def whole(self) -> bytes:
+        whole = super().whole()
+        self.report_name(lambda start, stop: memoryview(whole)[start:stop])
+        return whole
 
 
 def digests_of(values: Sequence[Serialized], run: Run, read: Read) -> list[list[bytes]]:

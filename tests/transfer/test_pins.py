@@ -1,0 +1,280 @@
+"""What a supervisor's set_up or update loads is the same bytes in every session, or an error."""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+import pytest
+from safetensors.numpy import save, save_file
+
+import oarlock
+from oarlock._controller.transfer import push
+from oarlock._controller.transfer.pins import Pins
+
+SMALL, LARGE = 4, 1 << 20
+"""A small shard travels in its command, and a large one is pushed."""
+REMEDY = r"same bytes in every session.*replace\(\)"
+
+
+def write(folder, version, size=SMALL):
+    """Two files and their index."""
+    folder.mkdir(exist_ok=True)
+    for name in "ab":
+        save_file({name: np.full(size, version, "float32")}, folder / f"{name}{version}.safetensors")
+    places = {name: f"{name}{version}.safetensors" for name in "ab"}
+    (folder / "model.safetensors.index.json").write_text(json.dumps({"weight_map": places}))
+    return folder
+
+
+def point(link, target):
+    (new := link.with_name("new link")).symlink_to(target)
+    new.replace(link)
+    return link
+
+
+def rewrite(file, values):
+    """In place, so that nothing in the file's status changes."""
+    status = file.stat()
+    with file.open("r+b") as opened:
+        opened.write(save({file.name[0]: np.asarray(values, "float32")}))
+    os.utime(file, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def versions(weights):
+    return {int(value) for share in weights.gather() for each in share.values() for value in np.unique(each)}
+
+
+@pytest.fixture
+def current(tmp_path):
+    write(tmp_path / "v2", 2)
+    return point(tmp_path / "current", write(tmp_path / "v1", 1))
+
+
+@pytest.fixture(scope="module")
+def session():
+    with oarlock.Session(2) as session:
+        yield session
+
+
+@pytest.fixture
+def run(session):
+    """Calls one function's stand-ins as a supervisor would, on one session."""
+
+    def run(fn, *args, on=session, **kwargs):
+        with pins.applied_to(on._generation, run):
+            return fn(*args, **kwargs)
+
+    pins = Pins()
+    return run
+
+
+def by_aio(session, *args):
+    return asyncio.run(session.aio.load_checkpoint(*args))
+
+
+def by_thread(session, *args):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(session.load_checkpoint, *args).result()
+
+
+def by_stream(session, *args):
+    return session.stream().on([1, 0]).load_checkpoint(*args)
+
+
+@pytest.mark.parametrize("load", [oarlock.Session.load_checkpoint, by_aio, by_thread, by_stream])
+def test_a_moved_link_changes_no_load_however_it_is_made(session, run, current, load):
+    assert versions(run(load, session, current, {"a": 0})) == {1}
+    point(current, "v2")
+    assert versions(run(load, session, current, {"a": 0})) == {1}
+    assert versions(load(session, current, {"a": 0})) == {2}
+
+
+def test_a_functions_own_session_is_pinned_too(run, current):
+    with oarlock.Session(1) as own:
+        run(own.load_checkpoint, current)
+        point(current, "v2")
+        assert versions(run(own.load_checkpoint, current)) == {1}
+
+
+@pytest.mark.parametrize("change", ["index", "inner links", "preferred file", "config"])
+def test_changes_beside_the_pinned_files_change_nothing(session, run, tmp_path, change):
+    folder, blobs = write(tmp_path / "model", 1), write(write(tmp_path / "blobs", 1), 2)
+    for name in "ab":
+        point(folder / f"{name}1.safetensors", blobs / f"{name}1.safetensors")
+    run(session.load_checkpoint, folder)
+    if change == "index":
+        write(folder, 2)
+    elif change == "inner links":
+        point(folder / "b1.safetensors", blobs / "b2.safetensors")
+    elif change == "preferred file":
+        point(folder / "model.safetensors", blobs / "a2.safetensors")
+    else:
+        point(folder / "other.safetensors", blobs / "a2.safetensors")
+        (folder / "config.json").write_text('{"transformers_weights": "other.safetensors"}')
+    assert versions(run(session.load_checkpoint, folder)) == {1}
+    assert 2 in versions(session.load_checkpoint(folder))
+
+
+@pytest.mark.parametrize("keep", [False, True])
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+def test_a_file_that_is_rewritten_in_place_is_refused_before_it_is_sent(session, run, tmp_path, size, keep):
+    load = partial(run, session.load_checkpoint, write(tmp_path, 1, size), {"*": 0}, keep=keep)
+    load()
+    rewrite(tmp_path / "b1.safetensors", [1] * (size - 1) + [2])
+    arrived = [0]
+    for progress in None, lambda done, _: arrived.append(done):
+        with pytest.raises(ValueError, match=REMEDY):
+            load(progress=progress)
+    assert max(arrived) == 0
+    rewrite(tmp_path / "b1.safetensors", [1] * size)
+    assert versions(load()) == versions(load(progress=max)) == {1}
+
+
+def test_ranks_may_not_trade_shards_nor_paths_their_bytes(session, run, tmp_path):
+    def load():
+        for name in "a1", "a2":
+            session.load_checkpoint(tmp_path / f"{name}.safetensors", {"a": 0})
+
+    write(write(tmp_path, 1), 2)
+    for contents in ([1, 1, 2, 2], [3] * 4), ([2, 2, 1, 1], [3] * 4), ([3] * 4, [1, 1, 2, 2]):
+        for name, values in zip(("a1", "a2"), contents, strict=True):
+            rewrite(tmp_path / f"{name}.safetensors", values)
+        with contextlib.nullcontext() if contents[0][0] == 1 else pytest.raises(ValueError, match=REMEDY):
+            run(load)
+
+
+def test_deleted_files_are_an_error_unless_the_path_leads_to_a_copy(session, run, current, tmp_path):
+    run(session.load_checkpoint, current)
+    shutil.move(tmp_path / "v1", tmp_path / "copy")
+    with pytest.raises(FileNotFoundError, match=REMEDY):
+        run(session.load_checkpoint, current)
+    with pytest.raises(ValueError, match=REMEDY):
+        run(session.load_checkpoint, point(current, "v2"))
+    assert versions(run(session.load_checkpoint, point(current, "copy"))) == {1}
+
+
+def test_another_path_or_type_must_give_the_same_bytes(session, run, current, tmp_path):
+    run(session.load_checkpoint, current.resolve())
+    with pytest.raises(ValueError, match=REMEDY):
+        run(session.load_checkpoint, tmp_path / "v2")
+    with pytest.raises(ValueError, match=REMEDY):
+        run(session.load_checkpoint, current.resolve(), dtype="float16")
+    assert versions(run(session.load_checkpoint, write(tmp_path / "download", 1))) == {1}
+
+
+def test_a_caught_error_lets_no_session_go_without_its_weights(session, run, current):
+    def load():
+        with contextlib.suppress(FileNotFoundError):
+            session.load_checkpoint(current / "optional.safetensors")
+        with contextlib.suppress(ValueError):
+            return session.load_checkpoint(current)
+
+    assert versions(run(load)) == versions(run(load)) == {1}
+    rewrite(current / "a1.safetensors", [2] * SMALL)
+    with pytest.raises(ValueError, match=REMEDY):
+        run(load)
+
+
+@pytest.mark.parametrize("fails", ["in the load", "after the load"])
+def test_a_first_run_that_fails_pins_nothing(session, run, current, fails):
+    def fail(*_):
+        raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        run(lambda: fail(session.load_checkpoint(current, progress=fail if "in" in fails else None)))
+    assert versions(run(session.load_checkpoint, point(current, "v2"))) == {2}
+    assert versions(run(session.load_checkpoint, point(current, "v1"))) == {2}
+
+
+def test_a_link_may_move_between_two_loads_of_a_first_run(session, run, current):
+    def load():
+        first = session.load_checkpoint(point(current, "v1"), {"b": oarlock.SKIP})
+        return versions(first) | versions(session.load_checkpoint(point(current, "v2"), {"a": oarlock.SKIP}))
+
+    assert run(load) == run(load) == {1}
+
+
+def test_a_link_may_move_during_a_later_load(session, run, current):
+    def moving_rule(_):
+        point(current, "v2")
+
+    run(session.load_checkpoint, current)
+    assert versions(run(session.load_checkpoint, current, moving_rule)) == {1}
+
+
+def test_a_first_run_may_write_its_checkpoint_between_loads(session, run, tmp_path):
+    def load():
+        return [versions(session.load_checkpoint(write(tmp_path, version))) for version in (1, 2)]
+
+    assert run(load) == [{1}, {2}]
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_of_two_first_runs_that_race_the_first_to_finish_decides(session, run, current, has_moved):
+    def slow(other):
+        weights = other.load_checkpoint(current)
+        has_loaded.set()
+        assert may_finish.wait(60)
+        return versions(weights)
+
+    has_loaded, may_finish = threading.Event(), threading.Event()
+    with oarlock.Session(2) as other, ThreadPoolExecutor(1) as pool:
+        loser = pool.submit(run, slow, other, on=other)
+        assert has_loaded.wait(60)
+        winners = versions(run(session.load_checkpoint, point(current, "v2") if has_moved else current))
+        may_finish.set()
+        with pytest.raises(ValueError, match=REMEDY) if has_moved else contextlib.nullcontext():
+            assert loser.result() == winners
+        assert versions(run(other.load_checkpoint, point(current, "v1"), on=other)) == winners
+
+
+def test_a_load_that_outlasts_its_function_is_waited_for_and_pinned(session, run, current):
+    def begin():
+        loading = pool.submit(session.load_checkpoint, current, rule)
+        assert has_begun.wait(60)
+        threading.Timer(0.2, may_go_on.set).start()
+        return loading
+
+    def rule(_):
+        has_begun.set()
+        assert may_go_on.wait(60)
+
+    has_begun, may_go_on = threading.Event(), threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        assert versions(run(begin).result()) == {1}
+    assert versions(run(session.load_checkpoint, point(current, "v2"))) == {1}
+
+
+def test_a_function_that_reads_the_bytes_itself_is_shown_the_pinned_files(run, current):
+    def read():
+        found = oarlock.checkpoint_tensors(current, verify=True)["a"]
+        return np.fromfile(found.path, found.dtype, 1, offset=found.offset)[0]
+
+    assert run(read) == 1
+    point(current, "v2")
+    assert run(read) == 1 and "v1" in run(oarlock.checkpoint_tensors, current)["b"].path
+    rewrite(current.with_name("v1") / "a1.safetensors", [2] * SMALL)
+    with pytest.raises(ValueError, match=REMEDY):
+        run(read)
+
+
+def test_hosts_look_for_their_copies_at_the_given_path_until_it_leads_elsewhere(
+    session, run, tmp_path, monkeypatch, sent
+):
+    def spy(slices):
+        asked.update(os.path.dirname(each.path) for each in slices.values())
+        return from_files(slices)
+
+    asked, from_files = set(), push.FromFiles
+    monkeypatch.setattr(push, "FromFiles", spy)
+    link = point(tmp_path / "current", write(tmp_path / "v1", 1, LARGE))
+    for target, expected in ("v1", link), ("v1", link), ("v2", tmp_path / "v1"):
+        asked.clear()
+        run(session.load_checkpoint, point(link, target))
+        assert asked == {str(expected)} and not sent()
