@@ -111,6 +111,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Checkpoint rules that know about heads](checkpoint-rules.md) | A rule states the counts of heads, so that a split cuts none. |
 | [Choosing a folder's files](choosing-a-folders-files.md) | A folder means the files that transformers would load. |
 | [Splits of quantized layers](splits-of-quantized-layers.md) | A table of formats checks each split of a weight and its scales against their logical shape. |
+| [Refusing short gaps and fused convolutions](short-gaps-and-convolutions.md) | Zeros that fill whole blocks of a file are damage, and only experts have a free leading axis. |
 
 ### Saved values
 
@@ -671,7 +672,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Fused tensors of other names were cut as one](fused-tensors-of-other-names.md) | A name that suggests a fusion needs a rule that says how. |
 | [Fused tensors were cut as one, and heads anywhere](fused-tensors-were-cut-as-one.md) | Heads, fusions and whole blocks are checked from one record of each projection. |
 | [Scales of unlisted formats, and of other files, were rounded](scales-of-unlisted-formats-were-rounded.md) | A scale is protected without a known layer around it. |
-| [Two checkpoints that no reader can tell from good ones](two-checkpoints-that-no-reader-can-tell-from-good-ones.md) | Why damage with no digest, and reordered scales, stay open. |
+| [Checkpoints that no reader can tell from good ones](checkpoints-that-no-reader-can-tell-from-good-ones.md) | Proofs for damage with no digest, a rule that does not fit its model, and reordered scales. |
 | [Restored objects had a stranger's class](restored-objects-had-a-strangers-class.md) | A class is now saved as its name, which closes five bugs. |
 | [Another Python's bytecode killed its restorer](another-pythons-bytecode-killed-its-restorer.md) | Parts have a format and a Python, and those of 0.7.0 are surveyed before they are unpickled. |
 | [Cutting anew rebuilt a value leaf by leaf](cutting-anew-rebuilt-a-value-leaf-by-leaf.md) | The value is now unpickled around its new slices. |

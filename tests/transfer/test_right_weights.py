@@ -140,8 +140,8 @@ def test_a_hole_that_ends_close_to_a_tensors_end_is_refused(session, tmp_path, f
 
 @pytest.mark.parametrize(
     ("gap", "how"),
-    [((MIB, MIB + 65536), "hole"), ((1_234_567, 7_654_321), "copied")],
-    ids=["a short hole", "written zeros at odd offsets"],
+    [((MIB + 1000, MIB + 65536), "hole"), ((1_234_567, 7_654_321), "copied")],
+    ids=["a short hole at an odd offset", "written zeros at odd offsets"],
 )
 def test_zeros_that_a_good_file_could_have_are_refused_only_by_its_digest(session, tmp_path, gap, how):
     download(file := tmp_path / "model.safetensors", data := save(layers()), gap, how)
@@ -149,6 +149,38 @@ def test_zeros_that_a_good_file_could_have_are_refused_only_by_its_digest(sessio
     (tmp_path / "model.safetensors.sha256").write_text(hashlib.sha256(data).hexdigest())
     with pytest.raises(ValueError, match="download it again"):
         session.load_checkpoint(tmp_path)
+
+
+@pytest.mark.parametrize("how", ["hole", "allocated", "copied"])
+@pytest.mark.parametrize(
+    "gap",
+    [(MIB, MIB + 65536), (8192, 12288), (2 * MIB - 4096, 2 * MIB + 4096), (4 * MIB - 8192, 6 * MIB + 4096)],
+)
+def test_a_download_with_a_short_gap_and_no_digest_is_refused(session, tmp_path, gap, how):
+    download(tmp_path / "model.safetensors", save(layers()), gap, how)
+    with pytest.raises(ValueError, match=r"hole.*layers\.0.*download it again"):
+        session.load_checkpoint(tmp_path)
+    assert session.load_checkpoint(tmp_path, {"layers.[01]": oarlock.SKIP}).get()["layers.2"].all()
+
+
+@pytest.mark.parametrize("shift_bytes", [0, 8, 2048, 4088])
+def test_a_models_own_zeros_load_wherever_they_lie_in_the_files_blocks(session, tmp_path, shift_bytes):
+    ones = np.ones((64, 1024), "float32")
+    tensors = {
+        "identity": np.eye(1024, dtype="float32"),
+        "mask": np.tril(np.ones((2048, 2048), "float32")),
+        "padding": np.concatenate([ones, 0 * ones[:1], ones]),
+        "pruned_filters": np.concatenate([ones, 0 * ones[:2], ones]).reshape(130, 64, 4, 4),
+        "qkv_bias": np.concatenate([ones[0], 0 * ones[0], ones[0]]),
+        "widened": np.concatenate([ones, 0 * ones], axis=1),
+        "widened_bias": 0 * ones[0],
+        "z": ones,
+    }
+    data = save(tensors)
+    start = 8 + int.from_bytes(data[:8], "little")
+    header = data[8:start].ljust(8192 + shift_bytes - 8)
+    (tmp_path / "model.safetensors").write_bytes(len(header).to_bytes(8, "little") + header + data[start:])
+    assert save(session.load_checkpoint(tmp_path).get()) == data
 
 
 def test_a_zero_tensors_neighbours_may_have_a_few_zeros_of_their_own(session, tmp_path):

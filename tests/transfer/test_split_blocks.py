@@ -70,6 +70,34 @@ def test_a_tensor_whose_name_suggests_a_fusion_needs_a_rule_that_says_how(load, 
         assert load(MODEL, {name: (shape, choice)})[0][0] == 24
 
 
+@pytest.mark.parametrize("kernel", [(1,), (1, 1), (3, 3)])
+@pytest.mark.parametrize("name", ["to_qkv.weight", "attn.qkv.weight", "mlp.gate_up_proj.weight"])
+def test_a_bare_axis_through_a_fused_convolution_is_refused(load, name, kernel):
+    shape = (48, 16, *kernel)
+    with pytest.raises(ValueError, match=r"fuses? several tensors|heads are unknown"):
+        load({}, {name: (shape, 0)})
+    parted = Split(0, parts=2) if "gate" in name else Split(0, heads=2, layout="qkv")
+    for choice in parted, Split(0, heads=48):
+        assert load({}, {name: (shape, choice)}) == [(24, 16, *kernel)]
+
+
+@pytest.mark.parametrize("kernel", [(1,), (1, 1)])
+@pytest.mark.parametrize(("name", "axis"), [("attn.q.weight", 0), ("attn.out_proj.weight", 1)])
+def test_a_convolutions_heads_are_not_cut(load, name, axis, kernel):
+    shape = (24, 24, *kernel)
+    with pytest.raises(ValueError, match="6 heads"):
+        load(MODEL, {name: (shape, axis)}, workers=4)
+    assert load(MODEL, {name: (shape, axis)}, workers=2)[0][axis] == 12
+    assert load(MODEL, {name: (shape, Split(axis, heads=6))}, workers=4)[0][axis] == 8
+
+
+@pytest.mark.parametrize(
+    "name", ["experts.gate_up_proj", "switch_mlp.gate_up_proj.weight", "mlp.w1.weight", "conv1.weight"]
+)
+def test_experts_and_other_convolutions_may_be_cut_along_their_first_axis(load, name):
+    assert load(MODEL, {name: ((4, 64, 24), 0)}) == [(2, 64, 24)]
+
+
 def test_stacked_experts_and_names_that_suggest_no_fusion_are_cut_as_the_rule_says(load):
     names = "moe.input_linear.weight", "protein_projector.weight", "kv_a_layernorm.weight", "in_proj_z.weight"
     tensors = {name: ((4, 48, 24) if "moe" in name else (4, 24), 0) for name in names}

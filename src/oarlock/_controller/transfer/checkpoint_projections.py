@@ -67,6 +67,10 @@ def is_projection(name: str) -> bool:
     return bool(match and (match.end(str(match.lastgroup)) < len(name) or "experts" in name))
 
 
+def is_of_experts(name: str) -> bool:
+    return any(word in name.lower() for word in ("expert", "moe", "switch"))
+
+
 def may_be_fused(name: str) -> bool:
     """Whether it is no known projection, but is named as if it held several."""
     return bool(_MAY_BE_FUSED.search(name)) and not is_projection(name)
@@ -95,6 +99,9 @@ def projection_of(
     if len(shape) == 3 and axis and kind not in ATTENTION:  # Models stack their experts either way round.
         inners = [each for each in (1, 2) if lengths.get(each) != hidden_size(model)] or [1, 2]
         inner, outer, is_certain = axis if axis in inners else -1, 3 - axis, len(inners) == 1
+    may_be_convolution = len(shape) > 2 and kind not in ("up", "down") and not is_of_experts(name)
+    if may_be_convolution and axis != inner and axis == int(kind == "o"):  # Outputs come first, then inputs.
+        inner, outer, is_certain = axis, 1 - axis, False
     if axis != inner:
         return None
     sizes = shape[axis], lengths.get(axis), lengths.get(outer)
