@@ -132,7 +132,7 @@ class Program:
     def update(self):
         version = next(self.versions)
         with contextlib.suppress(Exception), self.recorder.call("update", version=version):
-            self.supervisor.update(partial(Model.load, version=version))
+            self.supervisor.update(partial(Model.load, version=version), key="weights")
         self.request()
 
     def lose_every_session(self):
@@ -163,7 +163,7 @@ def main(folder):
     orders, real = tell("plan"), oarlock.Supervisor.update
     for bug in BUGS:
         if bug.__name__ == orders["plan"]["bug"]:
-            oarlock.Supervisor.update = lambda *arguments, bug=bug: bug(real, *arguments)
+            oarlock.Supervisor.update = lambda *args, key, bug=bug: bug(partial(real, key=key), *args)
     Program(folder, orders["plan"], orders["hosts"]).run()
 
 

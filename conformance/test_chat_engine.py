@@ -11,7 +11,6 @@ import shutil
 import signal
 import threading
 from collections import Counter
-from functools import partial
 
 import pytest
 import torch
@@ -278,7 +277,7 @@ def test_new_weights_come_between_texts_and_outlast_a_restart_and_the_old_files(
             session, new = workers_of(supervisor).session, checkpoint.with_new_weights()
             with held(session, session):
                 first = await anext(tokens := engine.generate(*TEXTS[SHORT], Sampling()))
-                update = asyncio.create_task(supervisor.update_async(partial(load, new)))
+                update = asyncio.create_task(supervisor.update_async(load, new, key="weights"))
             assert [first, *await read(tokens)] == llama[1][SHORT]
             await update
             assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
@@ -428,7 +427,7 @@ def test_no_page_is_used_with_other_weights(llama, smol, tmp_path, prefilled):
         async with running(llama[0], workers=1) as (engine, supervisor):
             assert await collect(engine, *TEXTS[LONG]) == llama[1][LONG]
             await until_saved(engine, 512)
-            await supervisor.update_async(partial(load, new))
+            await supervisor.update_async(load, new, key="weights")
             assert await collect(engine, *TEXTS[LONG]) == expected[LONG]
             await until_saved(engine, 1024)
             engine.saved.release_all_but(new.version)
@@ -478,11 +477,11 @@ def test_a_text_stays_on_a_retired_replica_while_no_other_has_its_weights(llama,
         updated.append(replica)
         if len(updated) == 2 and may_fail.wait(200):
             raise ValueError("planted")
-        load(new, replica)
+        load(replica, new)
 
     async def main():
         async with running(llama[0], workers=1, replicas=2) as (engine, supervisor):
-            update = asyncio.create_task(supervisor.update_async(fail_on_the_second))
+            update = asyncio.create_task(supervisor.update_async(fail_on_the_second, key="weights"))
             await until(lambda: len(updated) == 2)
             with held(session := updated[0].workers.session, session):
                 first = await anext(tokens := engine.generate(*TEXTS[SHORT], Sampling()))

@@ -133,6 +133,9 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Hosts are launched eight at a time, `status` uses every core, and a busy controller no longer takes the fleet for full. |
 | [Make before break](standby.md) | The supervisor prepares the next session before it gives up the last. |
 | [A failover brought back the old weights](a-failover-brought-back-old-weights.md) | Why `Supervisor.update` applies a swap to every session, now and later. |
+| [Later sessions repeat every update](later-sessions-repeat-every-update.md) | A key says which one an update replaces. `exclusive` is refused where nothing would repeat it. |
+| [An update fails if any of its commands does](an-update-fails-with-any-command.md) | No more guesses about which errors were caught. |
+| [A swap owns its tasks](a-swap-owns-its-tasks.md) | A task must end with its block, and its error must be read. Why threads cannot be held to that. |
 | [One supervisor keeps several replicas](replicas.md) | They share standbys, keep to different hosts, and divide the requests. |
 | [Finding the healthy hosts](finding-the-healthy-hosts.md) | How a service gets past a bad link, a silent nameserver or an expired certificate. |
 | [Leaving a slow host](leaving-a-slow-host.md) | Which signals tell a slow host from a busy one. |
@@ -853,5 +856,5 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A tensor's gradient stayed behind](gradients-stay-behind.md) | Why 0.8.0 left it |
 | [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |
 | [An old lambda brings a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Open: closures, defaults and globals that a worker lacks are not compared |
-| [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Open: only Oarlock's unread errors fail an update |
+| [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Only Oarlock's unread errors failed an update. |
 | [A fourth check of 0.8.0](a-fourth-check-of-0.8.md) | What it found, and the much that it did not cover |

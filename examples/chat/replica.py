@@ -48,7 +48,7 @@ class Replica:
         self.batch = Batch(self.workers, settings.max_texts)
 
 
-def load(checkpoint: Checkpoint, replica: Replica) -> None:
+def load(replica: Replica, checkpoint: Checkpoint) -> None:
     """For `Supervisor.update`."""
     workers, is_first = replica.workers, not replica.workers.checkpoint
     workers.load(checkpoint)
@@ -85,7 +85,7 @@ def supervise(checkpoint: Checkpoint, settings: Settings) -> Iterator[oarlock.Su
             env={"OMP_NUM_THREADS": str(settings.threads)},
         ) as supervisor,
     ):
-        supervisor.update(partial(load, checkpoint))
+        supervisor.update(load, checkpoint, key="weights")
         has_started, overdue = True, time.monotonic() + OTHER_REPLICAS_S
         while supervisor.serving < settings.replicas and time.monotonic() < overdue:
             if has_failed.wait(0.05):

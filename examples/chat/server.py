@@ -11,7 +11,6 @@ import secrets
 import signal
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -183,7 +182,7 @@ async def _update_on_hangup(
         asked.clear()
         try:
             new = await asyncio.to_thread(checkpoint.with_new_weights)
-            await supervisor.update_async(partial(load, new))
+            await supervisor.update_async(load, new, key="weights")
         except Exception as error:  # Whatever went wrong, the next signal must work.
             log.error("The weights were not updated: %s", error)
         else:

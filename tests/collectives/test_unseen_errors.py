@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller.commands.exclusive_and_busy import Change
 from oarlock._health.ledger import KEPT_FAILURES
 from tests.support.processes import until
 from tests.support.sessions import open_session, seeds, works
@@ -293,7 +294,9 @@ def fail_one_of_separate_commands(session, order):
 BLOCKS = {
     "exclusive": lambda session: fail_in(session.exclusive(), session),
     "aio": lambda session: asyncio.run(fail_in_async_block(session)),
-    "update": lambda session: fail_in(session._as_one_change(), session),
+    "update": lambda session: fail_in(
+        Change(session._streams.exclusive.make_one_change, covers_all=True), session
+    ),
     "first of several": lambda session: fail_one_of_separate_commands(session, [1, 0, 2]),
     "last of several": lambda session: fail_one_of_separate_commands(session, [0, 2, 1]),
 }

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 import pytest
 
 import oarlock
+from oarlock._controller.commands.exclusive_and_busy import Block
+from oarlock._protocol.commands import IN_UPDATE
 from tests.support import sessions as rig
 from tests.support.processes import until
 from tests.support.work import Gate, Log, Tracked
@@ -70,6 +72,11 @@ class Driver:
         self.commands.append(command)
         return command
 
+    def enter_in_an_update(self, block):
+        exclusive = self.session._streams.exclusive
+        exclusive.enter(block, float("inf"), bool)
+        exclusive.changes[block] = next(exclusive._change_numbers) << 1 | IN_UPDATE, False
+
     def race(self):
         pick = self.random
         for _ in range(60):
@@ -82,7 +89,9 @@ class Driver:
                     for _ in range(pick.randint(1, 3)):
                         self.issue(index, unit, may_expire)
                 elif draw < 0.36:
-                    blocks.enter_context(self.session._exclusive(self.is_updating))
+                    blocks.enter_context(
+                        Block(self.enter_in_an_update) if self.is_updating else self.session.exclusive()
+                    )
                     self.epoch += 1
                     for _ in range(3):
                         self.issue(pick.randrange(len(self.streams)), [])

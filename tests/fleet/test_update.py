@@ -109,9 +109,9 @@ def traffic(supervisor, threads=4):
 def test_a_standby_and_later_sessions_have_the_latest_update():
     with oarlock.Supervisor(Model, 2, standby=1) as supervisor:
         standby, order = await_standby(supervisor), []
-        supervisor.update(order.append)
+        supervisor.update(order.append, key="weights")
         assert order == [standby, serving(supervisor)]
-        supervisor.update(load(2))
+        supervisor.update(Model.load, 2, key="weights")
         for _ in range(2):
             serving(supervisor).kill()
             assert ask(supervisor) == 2
@@ -127,7 +127,7 @@ def test_updates_and_overlapping_blocks_starve_neither_each_other_nor_a_drain():
             for value in itertools.takewhile(
                 lambda value: value < 5 or not draining.done(), itertools.count(1)
             ):
-                supervisor.update(load(value))
+                supervisor.update(load(value), key="weights")
                 assert ask(supervisor) == value
         assert draining.result().returncode == 0 and len(seen) > 2
 
@@ -217,11 +217,11 @@ def test_an_update_that_fails_on_the_standby_leaves_the_serving_session_alone():
 def test_an_update_mends_a_service_whose_last_update_no_longer_works():
     files = {"old": 1}
     with oarlock.Supervisor(Model, 1) as supervisor:
-        supervisor.update(lambda model: model.load(files.pop("old")))
+        supervisor.update(lambda model: model.load(files.pop("old")), key="weights")
         serving(supervisor).kill()
         with pytest.raises(KeyError):
             ask(supervisor)
-        supervisor.update(load(2))
+        supervisor.update(load(2), key="weights")
         assert ask(supervisor) == 2
 
 
@@ -340,9 +340,9 @@ def test_ctrl_c_at_any_step_leaves_an_update_on_every_session_or_on_none():
         for number in itertools.count():
             await_standby(supervisor)
             with contextlib.suppress(KeyboardInterrupt):
-                if not at_step(number, interrupt, partial(supervisor.update, load(number + 1))):
+                if not at_step(number, interrupt, partial(supervisor.update, load(number + 1), key="w")):
                     break
             seen = set()
-            supervisor.update(lambda model, seen=seen: (seen.add(model.answer()), model.load(0)))
+            supervisor.update(lambda model, seen=seen: (seen.add(model.answer()), model.load(0)), key="w")
             assert seen in ({0}, {number + 1})
         assert number > 10

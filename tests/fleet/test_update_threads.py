@@ -63,13 +63,12 @@ def test_an_update_succeeds_if_it_reads_the_error_of_a_coroutine_that_a_thread_r
             loading = model.session.aio.load_checkpoint(tmp_path / "absent.safetensors")
             return asyncio.run_coroutine_threadsafe(loading, loop)
 
-        def read_both_ways():
-            assert load().exception(30)
+        def read():
             with pytest.raises(Exception, match="absent"):
                 load().result(30)
 
         loop = asyncio.get_running_loop()
-        await asyncio.to_thread(read_both_ways)
+        await asyncio.to_thread(read)
         with pytest.raises(Exception, match="absent"):
             await asyncio.wrap_future(load())
 

@@ -27,6 +27,34 @@ def test_a_local_supervisors_values_outlive_its_sessions():
                 check(session.restore(saved), 1, size_bytes)
 
 
+def restore_as(state, name, saved):
+    state[name] = state["session"].restore(saved)
+
+
+def test_each_kept_update_keeps_its_value_until_it_is_replaced():
+    with (
+        oarlock.local_fleet(1, 2) as fleet,
+        oarlock.Session(1, hosts=fleet.hosts) as trainer,
+        oarlock.Supervisor(lambda each: {"session": each}, 1, hosts=fleet.hosts, on_failure=bool) as server,
+    ):
+        versions = {"base": 1, "weights": 2, "adapter": 3}
+        sizes = {"base": SMALL, "weights": LARGE, "adapter": SMALL}
+        saves = {name: save(trainer, version, sizes[name]) for name, version in versions.items()}
+        for name, saved in saves.items():
+            server.update(restore_as, name, saved, key=None if name == "base" else name)
+            saved.release().result(60)
+        after_a_fault(server, state_of(server)["session"])
+        with server.use() as state:
+            for name, version in versions.items():
+                check(state[name], version, sizes[name])
+        server.update(id, key="weights")
+        until(lambda: stored_bytes(*fleet.pids) < LARGE, 30)
+        after_a_fault(server, state_of(server)["session"])
+        with server.use() as state:
+            check(state["base"], 1)
+            check(state["adapter"], 3)
+
+
 def test_what_the_latest_update_restores_outlives_its_time_to_live_and_its_release():
     with (
         oarlock.local_fleet(2, 1) as fleet,
@@ -37,15 +65,15 @@ def test_what_the_latest_update_restores_outlives_its_time_to_live_and_its_relea
     ):
         state_of(server)
         first = save(trainer, 1, LARGE, ttl_s=4)
-        server.update(lambda state: state.update(weights=state["session"].restore(first)))
+        server.update(restore_as, "weights", first, key="weights")
         first.release()
         time.sleep(5)
         check(after_a_fault(server, state_of(server)["session"])["weights"], 1, LARGE)
         second = save(trainer, 2)
-        server.update(lambda state: state.update(weights=state["session"].restore(second)))
+        server.update(restore_as, "weights", second, key="weights")
         until(lambda: stored_bytes(*fleet.pids) < LARGE)
         with pytest.raises(oarlock.Unavailable):
-            server.update(lambda state: state.update(weights=state["session"].restore(first)))
+            server.update(restore_as, "weights", first, key="weights")
         second.release()
         check(state_of(server)["weights"], 2)
         server.close()

@@ -12,9 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 _WAKE_NOBODY = "_call_check_cancel", "_discard_awaited_by"
-_SUSPENDED = "coroutine", "generator", "async_generator"
 _SETTLES_A_COPY = "_chain_future.<locals>._call_set_state"
-_STARTS_FOR_A_THREAD = "run_coroutine_threadsafe.<locals>.callback"
 
 
 def _variable_of(callback: object, qualified_name: str, variable: str) -> Any:
@@ -27,11 +25,6 @@ def _variable_of(callback: object, qualified_name: str, variable: str) -> Any:
 def asyncio_copy_made_by(callback: object) -> Any:
     """The future that `asyncio.wrap_future` returns, if this is the callback that settles it. Else None."""
     return _variable_of(callback, _SETTLES_A_COPY, "destination")
-
-
-def threadsafe_future_of(callback: object) -> Any:
-    """The future that `run_coroutine_threadsafe` returns, if this callback starts its task. Else None."""
-    return _variable_of(callback, _STARTS_FOR_A_THREAD, "future")
 
 
 def is_awaited_in_vain(future: Any) -> bool:
@@ -76,46 +69,7 @@ def cancel_once(task: Any) -> None:
         task.get_loop().call_soon(cancel_once, task)
 
 
-def has_unread_error(future: Any) -> bool:
-    return bool(future._log_traceback)
-
-
-def peek_at_error(future: Any) -> BaseException | None:
-    """It does not count as read. A cancelled task has one too, but only until somebody awaits it."""
-    if future.cancelled():
-        return next((each for each in gc.get_referents(future) if isinstance(each, BaseException)), None)
-    error: BaseException | None = future._exception
-    return error
-
-
-def is_cancelled_over_an_error(task: Any) -> bool:
-    """Whether its next step raises `CancelledError` in coroutines that hold an error, as in a `finally`."""
-    awaited = task._fut_waiter
-    ending = awaited and awaited.done() and (awaited.cancelled() or peek_at_error(awaited))
-    if not task._must_cancel and (not ending or isinstance(ending, Exception)):
-        return False
-    suspended = [task.get_coro()]
-    for each in suspended:
-        held = gc.get_referents(each)
-        if any(issubclass(type(value), Exception) for value in held):
-            return True
-        suspended += [
-            value for value in held if type(value).__name__.startswith(_SUSPENDED) and value not in suspended
-        ]
-    return False
-
-
-def future_behind(callback: Any) -> Any:
-    """The task that a loop's callback runs, or the future that it settles, such as a `gather`. Else None."""
-    return _woken_by(callback, 0) or None
-
-
-def outermost_frame(task: Any) -> types.FrameType | None:
-    """Before Python 3.12, a generator wraps an awaitable that is no coroutine."""
-    return getattr(task.get_coro(), "cr_frame", None) or getattr(task.get_coro(), "gi_frame", None)
-
-
-def waiting_frames(task: Any) -> list[types.FrameType]:
+def _waiting_frames(task: Any) -> list[types.FrameType]:
     """Those of the coroutines in which a task waits, the outermost first."""
     frames, awaited = [], task.get_coro()
     while type(awaited) is types.CoroutineType and awaited.cr_frame:
@@ -130,7 +84,7 @@ def waiting_frames(task: Any) -> list[types.FrameType]:
 
 def _awaited_with_timeout(task: Any) -> Any:
     """The future that a task waits for in the `wait_for` of Python 3.11, or None."""
-    frame = next(reversed(waiting_frames(task)), None)
+    frame = next(reversed(_waiting_frames(task)), None)
     if frame and frame.f_code.co_name == "wait_for" and frame.f_globals.get("__name__") == "asyncio.tasks":
         return frame.f_locals["fut"] if "waiter" in frame.f_locals else None
     return None

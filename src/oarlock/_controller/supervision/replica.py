@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
-from oarlock._controller.saved.handle import Claim
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Blocks
+from oarlock._controller.supervision.kept_updates import Update
 from oarlock._protocol.pace import Pace, Slow
 from oarlock._protocol.spec import Node
 
@@ -18,19 +17,6 @@ _T = TypeVar("_T")
 
 def hosts_of(session: Session) -> list[str]:
     return [member.host for member in session.members]
-
-
-@dataclass(eq=False)
-class Update:
-    """One call of `update`. Two calls with the same function are two updates."""
-
-    fn: Callable[[Any], object]
-    is_awaited: bool = True
-    """Its caller clears this, so that no later request gets one that the scheduler has yet to undo."""
-    longest_s: float = 0
-    """That it has taken on one session."""
-    claim: Claim = field(default_factory=Claim)
-    """On the saved values that it restores, since later sessions will need them too."""
 
 
 @dataclass
@@ -58,7 +44,9 @@ class Replica(Generic[_T]):
     version: int
     ready_at: float
     update: Update | None = None
-    """The last one that succeeded on it."""
+    """The last one that succeeded on it. It then has all that were kept with that one."""
+    awaits: Update | None = None
+    """It was set up without the update that this one replaces, so no other can complete it."""
     is_updating: bool = False
     seat: int = 0
     """Decides which keys it serves. Whichever takes its place takes that too."""

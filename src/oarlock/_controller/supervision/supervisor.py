@@ -25,7 +25,8 @@ from oarlock._controller.meters import show_replicas
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.replica import Replica, Update
+from oarlock._controller.supervision.kept_updates import Update
+from oarlock._controller.supervision.replica import Replica
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
 from oarlock._controller.supervision.routing import fittest
@@ -59,10 +60,10 @@ def _metered(set_up: Callable[[Session], _T], count: Callable[[], Replicas | Non
 
 
 def _with_kept_values(set_up: Callable[[Session], _T], roster: Roster[_T], session: Session) -> _T:
-    """`set_up` may restore what the latest update keeps, though its saver has released it."""
+    """`set_up` may restore what an update keeps, though its saver has released it."""
     saves = session._streams.pusher.saves
-    saves.callers_claim = lambda saved: (
-        latest.claim if (latest := roster.latest) and latest.claim.has(saved) else None
+    saves.callers_claim = lambda saved: next(
+        (each.claim for each in reversed(roster.kept) if each.claim.has(saved)), None
     )
     try:
         return set_up(session)
@@ -149,21 +150,24 @@ class Supervisor(Generic[_T]):
         wishes = None if key is None else hash(key), timeout_s
         return Use(partial(self._take, *wishes), partial(self._take_async, *wishes))
 
-    def update(self, fn: Callable[[_T], object]) -> None:
-        """Runs `fn` with what `set_up` returned, on each session between its `use` blocks, and on later ones.
+    def update(self, fn: Callable[..., object], *args: object, key: str | None = None) -> None:
+        """Runs `fn(state, *args)` on each session between its `use` blocks, and on later ones after `set_up`.
 
-        Only the latest `fn` is run again, so it must set the whole of what updates change. Blocks until its
-        commands have finished everywhere. From then on, no session that lacks it is handed out. If it or
-        any of its commands fails, this raises, and each session on which it has begun is replaced by one with
-        the previous `fn`. So they are if the call is interrupted before it has succeeded.
+        Later sessions repeat every update in order. One with a `key` replaces the last with that key, unless
+        one with none has come since. Raises `Refused` if over 100 would be kept. Blocks until its commands
+        have finished everywhere. From then on, no session that lacks it is handed out. If `fn` or any of its
+        commands fails, this raises, and each session on which it has begun is replaced by one without it. So
+        they are if the call is interrupted before it has succeeded.
         """
-        self._wait(self._update_call(fn))
+        self._wait(self._update_call(fn, args, key))
 
-    async def update_async(self, fn: Callable[[_T], object]) -> None:
+    async def update_async(self, fn: Callable[..., object], *args: object, key: str | None = None) -> None:
         """`update`, without blocking the event loop. `fn` still runs on the supervisor's threads."""
-        await self._wait_async(self._update_call(fn))
+        await self._wait_async(self._update_call(fn, args, key))
 
-    def _update_call(self, fn: Callable[[_T], object]) -> Waiter[_T]:
+    def _update_call(self, fn: Callable[..., object], args: tuple[object, ...], key: object) -> Waiter[_T]:
+        if key is not None and not isinstance(key, str):
+            raise TypeError(f"an update's key must be a string, such as 'weights', not {key!r}")
         if not callable(fn):
             raise TypeError(f"update needs a function that takes what set_up returned, not {fn!r}")
         if inspect.isgeneratorfunction(fn) or inspect.isasyncgenfunction(fn):
@@ -172,7 +176,7 @@ class Supervisor(Generic[_T]):
             raise RuntimeError(
                 "update() would wait for the use() block that it is in: call it after the block"
             )
-        return Waiter(self._patience_s, update=Update(fn))
+        return Waiter(self._patience_s, update=Update(fn, args, key))
 
     def replace(self) -> None:
         """Discards the standbys, and switches each replica in turn to a new session. Waits as `use` does.
