@@ -169,10 +169,69 @@ dist.all_reduce(x)
 
 def test_a_stuck_peer_keeps_no_handler_from_running(tmp_path):
     with pytest.raises(subprocess.CalledProcessError) as caught:
-        run_script(tmp_path, "late_s = 20" + LATE_PEER)
+        run_script(tmp_path, "late_s = 20" + LATE_PEER.replace("saved.set()", "saved.set(), exit(1)"))
     # The generation's end sends a SIGTERM of its own, which may come too late to merge with the held one.
-    assert caught.value.stdout in ("[rank 0] failed\n", "[rank 0] failed\n" * 2)
+    assert caught.value.stdout in ("[rank 0] 1.0\n", "[rank 0] 1.0\n[rank 0] failed\n")
     assert "after it got SIGTERM" in caught.value.stderr
+
+
+@pytest.mark.parametrize("call", ["dist.all_reduce(x)", "dist.all_reduce(x, async_op=True).wait()"])
+def test_an_overdue_handler_that_changes_its_calls_input_ends_the_generation(tmp_path, call):
+    source = LATE_PEER.replace("saved.set()", "saved.set(), x.zero_()").replace("dist.all_reduce(x)", call)
+    with pytest.raises(subprocess.CalledProcessError) as caught:
+        run_script(tmp_path, "late_s = 20" + source)
+    assert "after it got SIGTERM, and its handler changed an array" in caught.value.stderr
+
+
+STARTS = {
+    "sum": "dist.all_reduce(x, async_op=True)",
+    "sum of columns": "dist.all_reduce(x := torch.full((2, 4), rank + 1.0)[:, ::2], async_op=True)",
+    "coalesced": "dist.group.WORLD.allreduce_coalesced([x[:2], x[2:]])",
+    "reduce": "dist.reduce(x, 0, async_op=True)",
+    "broadcast": "dist.broadcast(x, 1, async_op=True)",
+    "scatter": "dist.scatter(x, [x + 1, x + 2] if rank else None, 1, async_op=True)",
+    "gather": "dist.gather(x[:2] + 1, None if rank else list(x.chunk(2)), 0, async_op=True)",
+    "all_gather": "dist.all_gather_into_tensor(x, x[:2] + 1, async_op=True)",
+    "reduce_scatter": "dist.reduce_scatter_tensor(x, x.repeat(2), async_op=True)",
+    "all_to_all": "dist.all_to_all_single(x, x + 1, async_op=True)",
+    "recv": "dist.isend(x, 0) if rank else dist.irecv(x, 1)",
+}
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        "work.wait()",
+        "future.wait() if future else work.wait()",
+        "while not work.is_completed(): time.sleep(0.01)",
+    ],
+    ids=["wait", "future", "poll"],
+)
+def test_an_asynchronous_operation_fills_nothing_until_a_handler_waits_for_it(tmp_path, wait):
+    source = f"""
+def save(*_):
+    store.set(name, b"")
+    store.wait([name + " has left"], 60)
+    time.sleep(0.2)
+    seen.append(x.tolist() == before)
+    {wait}
+    seen.append(x.tolist() == whole)
+rank, store, seen, results = dist.get_rank(), oarlock.store(), [], {{}}
+for name, start in {STARTS}.items():
+    x = torch.full([4], rank + 1.0)
+    eval(start).wait()
+    results[name] = x.tolist()
+rank or signal.signal(signal.SIGUSR1, save)
+for name, start in {STARTS}.items():
+    x, whole = torch.full([4], rank + 1.0), results[name]
+    rank and store.wait([name], 60)
+    work = eval(start)
+    before, future = x.tolist(), name != "recv" and work.get_future()
+    (work.wait(), store.set(name + " has left", b"")) if rank else signal.raise_signal(signal.SIGUSR1)
+    assert rank or (before != whole and seen[-2:] == [True, True]), (name, seen)
+rank or print(len(seen))
+"""
+    assert run_script(tmp_path, source) == f"[rank 0] {2 * len(STARTS)}\n"
 
 
 def test_a_handler_sees_no_unfinished_result_of_a_long_call(tmp_path):

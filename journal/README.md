@@ -28,6 +28,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Telling a bad step from half a swap](a-bad-step-or-half-a-swap.md) | Each message lists its sender's new failures, and the receiver judges them. |
 | [Communication belongs to a running command](communication-belongs-to-a-command.md) | A thread or task needs its command's permit, which expires with that command. |
 | [A signal's handler waits for its collective](a-handler-waits-for-its-collective.md) | So it never sees a half-written array. |
+| [A handler and a fill take turns](a-handler-and-a-fill-take-turns.md) | No `out` is filled while a handler runs, so an overdue one can run beside its call. |
 
 ### Commands and results
 

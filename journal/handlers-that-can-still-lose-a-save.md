@@ -1,6 +1,6 @@
 # Handlers that can still lose a save
 
-**Found by.** An independent check of the manual's caveats, run by a model. Both are open.
+**Found by.** An independent check of the manual's caveats, run by a model. Both were open until [handlers and fills took turns](a-handler-and-a-fill-take-turns.md).
 
 **Beside another stream's sum,** a handler saved a half-written array in 6 of 15 tries. Only the main thread's own calls hold a signal.
 Holding it for all streams means waiting for their calls, and keeping new ones out. A stream that waits in `recv` would then hold it for ever, and two ranks that each keep a different stream out would wait for each other.

@@ -13,6 +13,7 @@ from oarlock._collectives.context import current_health, this_worker
 from oarlock._collectives.group import Group
 from oarlock._collectives.handles import communicating, handle_for
 from oarlock._collectives.matching import OWN_SCOPE
+from oarlock._compat.signals import saving_signals
 from oarlock._native import recv_array, send_array, send_at
 from oarlock._store.client import Store
 
@@ -175,6 +176,8 @@ def recv(source: int, *, tag: int = 0, out: Any = None) -> Any:
 
     Raises `CollectiveMismatch` if that value has another `tag`, or does not fit `out`.
     """
+    if saving_signals:
+        return current().world.recv(source, tag=tag, out=out)
     if (value := recv_array(source, out, tag, OWN_SCOPE)) is not None:
         return value
     return (context := current()).p2p.receive(context.world._member(source, "source"), tag, out)

@@ -13,6 +13,7 @@ import numpy as np
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._codec.tensors import is_tensor, to_array
+from oarlock._compat.signals import saving_signals
 from oarlock._compat.torch_tensors import has_training_state, note_write
 
 _BLOCK_BYTES = 4 << 20
@@ -133,7 +134,7 @@ def destination(
     """Where to write a result: `out`'s own memory if that is contiguous and apart from `source`.
 
     It may also be `source` itself, for a collective that can work `in_place`. Otherwise it is a new array,
-    for `deliver` to copy. Raises if that copy would fail.
+    for `fills.py` to copy, as it is while a signal's handler may read `out`. Raises if that copy would fail.
     """
     array: np.ndarray = out
     if type(array) is not np.ndarray or not (flags := array.flags).writeable:
@@ -145,7 +146,8 @@ def destination(
     if flags.c_contiguous and (
         in_place
         if array is source
-        else array.base is source.base is None or not np.may_share_memory(array, source)
+        else not saving_signals
+        and (array.base is source.base is None or not np.may_share_memory(array, source))
     ):
         return array
     return new_array(shape, dtype)

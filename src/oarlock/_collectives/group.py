@@ -14,12 +14,14 @@ import numpy as np
 
 from oarlock._codec.tensors import is_tensor
 from oarlock._codec.values import Serialized, allocate, load
-from oarlock._collectives.buffers import as_array, new_array, new_tensor
+from oarlock._collectives.buffers import as_array, new_array, new_tensor, to_overwrite
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.data_movement import ALLGATHER, ALLTOALL
+from oarlock._collectives.fills import filled
 from oarlock._collectives.matching import OWN_SCOPE
 from oarlock._collectives.p2p import PointToPoint
 from oarlock._collectives.uniform import Plans, UniformCollectives
+from oarlock._compat.signals import saving_signals
 from oarlock._native import recv_array, send_array
 
 _NO_BYTES = np.empty(0, np.uint8)
@@ -156,6 +158,9 @@ class Group(UniformCollectives):
 
     def recv(self, source: int, *, tag: int = 0, out: Any = None) -> Any:
         """Blocks for the next value from `source`. Another `tag`, or a misfit with `out`, is a mismatch."""
+        if saving_signals and out is not None:
+            whole = new_array((array := to_overwrite(out)).shape, array.dtype)
+            return filled(out, self._p2p.receive(self._member(source, "source"), tag, whole), self._health)
         value = recv_array(source := self._member(source, "source"), out, tag, OWN_SCOPE)
         return self._p2p.receive(source, tag, out) if value is None else value
 

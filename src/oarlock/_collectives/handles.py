@@ -13,7 +13,6 @@ from oarlock._collectives.context import Context, current, current_health, this_
 from oarlock._collectives.group import Group
 from oarlock._collectives.held_signals import holding_signals
 from oarlock._collectives.permits import call_as_guest
-from oarlock._collectives.spares import sparing_out
 from oarlock._compat.torch_autograd import context_of_backward
 from oarlock._health.status_table import RUNS_ALONE
 from oarlock._native import current_permit
@@ -24,7 +23,7 @@ _T = TypeVar("_T")
 
 def communicating(operation: Callable[_P, _T]) -> Callable[_P, _T]:
     """For every public collective, send and receive. This must be the outermost frame."""
-    return holding_signals(operation, _as_guest, _end_if_interrupted, sparing_out(operation))
+    return holding_signals(operation, _as_guest, _end_if_interrupted)
 
 
 def communicating_for_torch(operation: Callable[_P, _T]) -> Callable[_P, _T]:

@@ -17,7 +17,6 @@ from oarlock._collectives.allreduce import allreduce_steps, barrier_steps
 from oarlock._collectives.buffers import (
     as_array,
     contiguous,
-    deliver,
     describe,
     destination,
     new_array,
@@ -35,10 +34,12 @@ from oarlock._collectives.data_movement import (
     Pattern,
     move_steps,
 )
+from oarlock._collectives.fills import filled
 from oarlock._collectives.intra_node import SLOT_BYTES
 from oarlock._collectives.kernels import result_type
 from oarlock._collectives.plan import Plan
 from oarlock._collectives.reduce_scatter import reduce_scatter_steps
+from oarlock._compat.signals import saving_signals
 from oarlock._native import fit_steps
 
 _MAX_PLANS, _MAX_PLANNED_BYTES = 1024, 8 << 30
@@ -95,7 +96,7 @@ class UniformCollectives:
 
     def allreduce(self, x: Any, op: str = "sum", *, out: Any = None, _name: str = "allreduce") -> Any:
         """Combines the members' `x`. An integer that does not fit raises `OverflowError` on all."""
-        if type(x) is _ndarray:
+        if type(x) is _ndarray and (out is None or not saving_signals):
             result = new_array(x.shape, x.dtype) if out is None else out
             if self._comm.repeat(self._reductions, _name, op, x, result):
                 return result
@@ -112,9 +113,10 @@ class UniformCollectives:
             return self.allreduce(self._native(source), op, out=out, _name=_name)
         plan, result_dtype, _, _ = self._reduction(_name, op, dtype, shape)
         dtype = _with_metadata(result_dtype, dtype)
-        result = new_array(shape, dtype) if out is None else destination(out, dtype, shape, source, True)
+        in_place = not saving_signals
+        result = new_array(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
         self._comm.run(plan, source, result)
-        return result if out is None or out is result else deliver(result, out, self._health.moved)
+        return result if out is None or out is result else filled(out, result, self._health)
 
     def reduce(self, x: Any, op: str = "sum", root: int | None = None, *, out: Any = None) -> Any:
         """`allreduce(x, op)` at the root. Elsewhere it returns None and ignores `out`."""
@@ -245,7 +247,7 @@ class UniformCollectives:
         in_place = pattern is BROADCAST  # In the others, rows arrive while some are still leaving.
         result = new_array(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
         self._comm.run(plan, source, result)
-        return result if out is None or out is result else deliver(result, out, self._health.moved)
+        return result if out is None or out is result else filled(out, result, self._health)
 
     def _writes_in_place(self, pattern: Pattern, root: Any) -> bool:
         """A broadcast leaves its root's `x` as it is, and a gather everybody else's."""

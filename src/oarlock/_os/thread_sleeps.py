@@ -30,11 +30,14 @@ def core_times_s(process: int, thread: int) -> tuple[float, float]:
     return int(ran_ns) / 1e9, int(queued_ns) / 1e9
 
 
-def is_parked(thread: int) -> bool:
-    """Whether only another thread of this process can end its sleep. False where /proc does not say."""
+def is_parked(thread: int, by_python: bool = False) -> bool:
+    """Whether only another thread of this process can end its sleep. False where /proc does not say.
+
+    `by_python` takes the waits of Python's locks and of futures, and not OpenMP's for its own threads.
+    """
     try:
         with open(f"/proc/self/task/{thread}/syscall", "rb") as file:
             call, _, operation, _, timeout = (int(field, 0) for field in file.read().split()[:5])
     except (OSError, ValueError):
         return False
-    return call == _FUTEX and operation & ~_REALTIME in _PRIVATE_WAITS and not timeout
+    return call == _FUTEX and operation & ~_REALTIME in _PRIVATE_WAITS[by_python:] and not timeout

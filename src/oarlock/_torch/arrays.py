@@ -14,8 +14,10 @@ import numpy as np
 import torch
 
 from oarlock._codec.tensors import array_at, dtype_named, plain_elements, to_array
-from oarlock._collectives.buffers import contiguous, deliver, writable
+from oarlock._collectives.buffers import contiguous, writable
 from oarlock._collectives.context import current_health
+from oarlock._collectives.fills import Fills
+from oarlock._compat.signals import saving_signals
 from oarlock._compat.torch_tensors import completed, lacks_elements, outside_gradient_transforms
 
 _BITS = {1: torch.uint8, 2: torch.int16, 4: torch.int32}
@@ -94,22 +96,23 @@ def _local(tensor: Any) -> Any:
     return tensor
 
 
-def fill(
+def produce_into(
     array: np.ndarray, shape: tuple[int, ...], produce: Callable[[np.ndarray | None], np.ndarray]
-) -> None:
-    """Fills `array` from `produce(out)`, whose result has `shape`. If it can, `out` views the array."""
-    if array.flags.c_contiguous:
+) -> Fills:
+    """`produce(out)` gives a result of that `shape` for `array`. If it may, `out` views the array."""
+    if array.flags.c_contiguous and not saving_signals:
         produce(array.reshape(shape))
-    else:
-        deliver(produce(None).reshape(array.shape), array, _moved)
+        return []
+    return distribute(produce(None), [array])
 
 
-def distribute(elements: np.ndarray, parts: Sequence[np.ndarray]) -> None:
-    """Copies consecutive runs of `elements` into `parts`."""
-    source, start = elements.reshape(-1), 0
+def distribute(elements: np.ndarray, parts: Sequence[np.ndarray]) -> Fills:
+    """Gives consecutive runs of `elements` to `parts`."""
+    source, start, fills = elements.reshape(-1), 0, []
     for part in parts:
-        deliver(source[start : start + part.size].reshape(part.shape), part, _moved)
+        fills.append((source[start : start + part.size].reshape(part.shape), part))
         start += part.size
+    return fills
 
 
 def check_alike(name: str, arrays: Sequence[np.ndarray], dtype: np.dtype, size: int | None) -> None:

@@ -1,7 +1,8 @@
 """Each of torch's collectives, as a call of Oarlock's.
 
 A function here checks its arguments, and returns a `Collective` that does the rest, now or on another thread.
-That touches only NumPy views, so it does not depend on torch's per-thread modes.
+That touches only NumPy views, so it does not depend on torch's per-thread modes. It returns whatever results
+have yet to be copied to their tensors.
 """
 
 from __future__ import annotations
@@ -16,12 +17,14 @@ import torch
 from xxhash import xxh3_64_hexdigest
 
 from oarlock._collectives.context import current
+from oarlock._collectives.fills import Fills, between_handlers
 from oarlock._collectives.group import Group
-from oarlock._torch.arrays import check_alike, distribute, fill, flat, readable, target
+from oarlock._compat.signals import saving_signals
+from oarlock._torch.arrays import check_alike, distribute, flat, produce_into, readable, target
 from oarlock._torch.reduce_ops import operation
 from oarlock.errors import CollectiveMismatch
 
-Collective: TypeAlias = Callable[[Group], object]
+Collective: TypeAlias = Callable[[Group], Fills | None]
 Read: TypeAlias = Callable[[Any], np.ndarray]
 _T = TypeVar("_T")
 
@@ -51,14 +54,16 @@ class Members:
 def all_reduce(tensor: Any, reduce_op: Any) -> Collective:
     name = operation(reduce_op, tensor.dtype)
     if not tensor.is_sparse:
-        return _in_place(target(tensor), lambda group, x: group.allreduce(x, name, out=x))
+        return _in_place(target(tensor), lambda group, x, out: group.allreduce(x, name, out=out))
     if not name.endswith("sum"):
         raise RuntimeError("the oarlock backend, like gloo, can only sum sparse tensors")
 
     def sum_sparse(group: Group) -> None:
         with torch.inference_mode(tensor.is_inference()), torch.no_grad():
             everybodys = group.allgather_object(tensor.detach().coalesce())
-            tensor.copy_(functools.reduce(torch.add, everybodys).coalesce())
+            total = functools.reduce(torch.add, everybodys).coalesce()
+            with between_handlers(group._health):
+                tensor.copy_(total)
 
     return sum_sparse
 
@@ -73,17 +78,16 @@ def all_reduce_together(tensors: Sequence[Any], reduce_op: Any) -> list[Collecti
         return in_place + [all_reduce(each, reduce_op) for each in dense]
     names = [operation(reduce_op, each.dtype) for each in dense]
 
-    def run(group: Group) -> None:
-        results = [group.allreduce(flat(each), name) for each, name in zip(arrays, names, strict=True)]
-        for result, array in zip(results, arrays, strict=True):
-            distribute(result, [array])
+    def run(group: Group) -> Fills:
+        pairs = zip(arrays, names, strict=True)
+        return [(group.allreduce(flat(each), name).reshape(each.shape), each) for each, name in pairs]
 
     return [*in_place, run]
 
 
 def reduce(tensor: Any, reduce_op: Any, root: int) -> Collective:
     name = operation(reduce_op, tensor.dtype)
-    return _in_place(target(tensor), lambda group, x: group.reduce(x, name, root, out=x))
+    return _in_place(target(tensor), lambda group, x, out: group.reduce(x, name, root, out=out))
 
 
 def reduce_scatter(
@@ -94,14 +98,14 @@ def reduce_scatter(
     check_alike("reduce_scatter", parts, array.dtype, None)
     check_alike("reduce_scatter", [sources[members.rank]], array.dtype, array.size)
 
-    def run(group: Group) -> None:
+    def run(group: Group) -> Fills:
         if all(part.size == array.size for part in parts):
-            fill(array, (array.size,), lambda out: group.reduce_scatter(np.stack(parts), name, out=out))
-        else:
-            start = sum(part.size for part in parts[: group.rank])
-            digest = xxh3_64_hexdigest(str([part.size for part in parts]).encode())
-            total = group.allreduce(np.concatenate(parts), name, _name=f"reduce_scatter in parts #{digest} ")
-            distribute(total[start:], [array])
+            rows = np.stack(parts)
+            return produce_into(array, (array.size,), lambda out: group.reduce_scatter(rows, name, out=out))
+        start = sum(part.size for part in parts[: group.rank])
+        digest = xxh3_64_hexdigest(str([part.size for part in parts]).encode())
+        total = group.allreduce(np.concatenate(parts), name, _name=f"reduce_scatter in parts #{digest} ")
+        return distribute(total[start:], [array])
 
     return run
 
@@ -116,12 +120,20 @@ def reduce_scatter_single(
         parts = list(input.reshape(members.size, output.numel()))
         return reduce_scatter(members, output, parts, reduce_op, read)
     rows = source.reshape(members.size, array.size)
-    return lambda group: fill(array, (array.size,), lambda out: group.reduce_scatter(rows, name, out=out))
+    return lambda group: produce_into(
+        array, (array.size,), lambda out: group.reduce_scatter(rows, name, out=out)
+    )
 
 
 def broadcast(members: Members, tensor: Any, root: int) -> Collective:
-    array = readable(tensor) if root == members.me else target(tensor)
-    return _in_place(array, lambda group, x: group.broadcast(x, root, out=x))
+    if root != members.me:
+        return _in_place(target(tensor), lambda group, x, out: group.broadcast(x, root, out=out))
+    source = readable(tensor)
+
+    def run(group: Group) -> None:
+        group.broadcast(source, root, out=source)
+
+    return run
 
 
 def all_gather(members: Members, outputs: Sequence[Any], input: Any) -> Collective:
@@ -139,7 +151,7 @@ def all_gather_single(members: Members, output: Any, input: Any) -> Collective:
     check_alike("all_gather", [array], source.dtype, source.size * members.size)
     if members.is_ascending:
         shape = members.size, source.size
-        return lambda group: fill(array, shape, lambda out: group.allgather(source, out=out))
+        return lambda group: produce_into(array, shape, lambda out: group.allgather(source, out=out))
     positions = [sorted(members.ranks).index(rank) for rank in members.ranks]
     return lambda group: distribute(group.allgather(source)[positions], [array])
 
@@ -165,10 +177,11 @@ def gather_single(members: Members, output: Any, input: Any, root: int) -> Colle
 def scatter(members: Members, output: Any, inputs: list[Any], root: int) -> Collective:
     array = target(output)
     if root != members.me:
-        return _in_place(array, lambda group, out: group.scatter(None, root, out=out))
+        rows = np.broadcast_to(np.empty((), array.dtype), (members.size, array.size))
+        return _in_place(array, lambda group, _, out: group.scatter(rows, root, out=out))
     parts = members.ascending("scatter", [readable(tensor) for tensor in inputs])
     check_alike("scatter", parts, array.dtype, array.size)
-    return _in_place(array, lambda group, out: group.scatter(np.stack(parts), root, out=out))
+    return _in_place(array, lambda group, _, out: group.scatter(np.stack(parts), root, out=out))
 
 
 def all_to_all(members: Members, outputs: list[Any], inputs: list[Any]) -> Collective:
@@ -189,14 +202,13 @@ def all_to_all_single(
         )
     if not len(input_rows) and not len(output_rows):
         check_alike("all_to_all", [array], source.dtype, source.size)
-    into = array.ravel() if array.flags.c_contiguous else None
 
-    def run(group: Group) -> None:
+    def run(group: Group) -> Fills:
+        into = array.ravel() if array.flags.c_contiguous and not saving_signals else None
         received, counts = group._exchange_parts("alltoallv", source, source, sent, into)
         if counts != due:
             _check_counts(group, counts, due)
-        if received is not into:
-            distribute(received, [array])
+        return [] if received is into else distribute(received, [array])
 
     return run
 
@@ -222,9 +234,9 @@ def _exchange(members: Members, arrays: list[np.ndarray], sources: list[np.ndarr
     return lambda group: _deliver_parts(group, *group.alltoallv(np.concatenate(sent), counts), parts)
 
 
-def _deliver_parts(group: Group, received: np.ndarray, counts: list[int], parts: list[np.ndarray]) -> None:
+def _deliver_parts(group: Group, received: np.ndarray, counts: list[int], parts: list[np.ndarray]) -> Fills:
     _check_counts(group, counts, [part.size for part in parts])
-    distribute(received, parts)
+    return distribute(received, parts)
 
 
 def _check_counts(group: Group, counts: list[int], due: list[int]) -> None:
@@ -235,12 +247,12 @@ def _check_counts(group: Group, counts: list[int], due: list[int]) -> None:
             current().health.fail(text, CollectiveMismatch)
 
 
-def _in_place(array: np.ndarray, collective: Callable[[Group, np.ndarray], object]) -> Collective:
-    """Has `collective` overwrite the elements of `array`, which it gets along one axis."""
+def _in_place(array: np.ndarray, collective: Callable[[Group, np.ndarray, Any], Any]) -> Collective:
+    """`collective` gets the elements of `array` along one axis, and an `out`. It may give no result."""
 
-    def run(group: Group) -> None:
-        collective(group, elements := flat(array))
-        if not array.flags.c_contiguous:
-            distribute(elements, [array])
+    def run(group: Group) -> Fills:
+        result = collective(group, elements := flat(array), None if saving_signals else elements)
+        is_done = result is None or (result is elements and array.flags.c_contiguous)
+        return [] if is_done else distribute(result, [array])
 
     return run

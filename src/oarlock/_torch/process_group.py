@@ -9,7 +9,6 @@ bare tensors, and a root or an operation in place of the options.
 
 from __future__ import annotations
 
-import functools
 import itertools
 import os
 import resource
@@ -25,13 +24,14 @@ import torch
 import torch.distributed as dist
 
 from oarlock._codec.tensors import plain_elements
+from oarlock._collectives.buffers import new_array
 from oarlock._collectives.communicator import Communicator
 from oarlock._collectives.context import Context, current
+from oarlock._collectives.fills import Fills, fill
 from oarlock._collectives.group import Group
 from oarlock._collectives.handles import communicating_for_torch
 from oarlock._collectives.nonblocking import Request
 from oarlock._collectives.plan import Plan
-from oarlock._collectives.spares import run_with_spares
 from oarlock._compat.signals import saving_signals
 from oarlock._compat.torch_compiler import hide_from_compiler
 from oarlock._compat.torch_distributed import (
@@ -158,11 +158,12 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
         group = self._group(context := self._context or current())
 
         def run() -> None:
+            fills: Fills = []
             for collective in collectives:
-                collective(group)
+                fills += collective(group) or ()
+            if fills:
+                fill(fills, context.health)
 
-        if saving_signals:
-            run = functools.partial(run_with_spares, run, memory_of(results))
         if getattr(options, "asyncOp", True):
             group._comm.check_targets("an asynchronous collective")
             work = CollectiveWork(context, run, results)
@@ -196,7 +197,8 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
     @operation
     def allreduce(self, tensors: Any, opts: Any = None, op: Any = dist.ReduceOp.SUM) -> Any:
         tensor = _only(tensors)
-        if type(opts) is _AllreduceOptions and opts.reduceOp == _SUM and (found := self._plain_sum(tensor)):
+        is_plain = type(opts) is _AllreduceOptions and opts.reduceOp == _SUM and not saving_signals
+        if is_plain and (found := self._plain_sum(tensor)):
 
             def run(group: Group, kept_alive: Any = tensor.untyped_storage()) -> None:  # noqa: B008
                 found[0].run_at(found[1], found[2])
@@ -348,8 +350,9 @@ class ProcessGroup(dist.ProcessGroup):  # type: ignore[misc]
 
     def _receive(self, tensor: Any, peers: list[int], tag: int) -> Any:
         p2p, array = current().p2p, target(as_bits_if_opaque(tensor))
-        transfer = p2p.irecv(array.ravel(), peers, self._scope, tag)
-        into = None if array.flags.c_contiguous else array
+        into = None if array.flags.c_contiguous and not saving_signals else array
+        buffer = array.ravel() if into is None else new_array(array.size, array.dtype)
+        transfer = p2p.irecv(buffer, peers, self._scope, tag)
         work = TransferWork(p2p, transfer, self._members.ranks, into)
         return show_to_graphs(self._message(work), [tensor])
 

@@ -13,15 +13,16 @@ import torch
 import torch.distributed as dist
 
 from oarlock._collectives.communicator import break_off
-from oarlock._collectives.context import Context
+from oarlock._collectives.context import Context, current_health
+from oarlock._collectives.fills import fill, is_in_handler
 from oarlock._collectives.held_signals import holding_signals
 from oarlock._collectives.nonblocking import Request, waiting_with_timeout
 from oarlock._collectives.p2p import PointToPoint, Transfer
-from oarlock._collectives.spares import await_undoing
 from oarlock._compat.torch_compiler import hide_from_compiler
+from oarlock._protocol.timing import PING_S
 from oarlock._torch import work_registry
 from oarlock._torch.futures import new_future
-from oarlock.errors import CollectiveRefused, SessionEnded
+from oarlock.errors import CollectiveRefused
 
 
 class Finished(dist.Work):  # type: ignore[misc]
@@ -59,6 +60,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         self._error: BaseException | None = None
         self._settled_by_task: Any = None
         self._future: Any = None
+        self.operands: object = collective
         self.starter = threading.get_ident()
         work_registry.release_unused()
         self.request = self._queue.submit(lambda: self._run(collective))
@@ -76,7 +78,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         except BaseException as error:
             self._error = error
         with self._finishing:
-            self._finished, future = True, self._settled_by_task
+            self._finished, self.operands, future = True, None, self._settled_by_task
         if future:
             self._settle(future)
 
@@ -93,11 +95,7 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         """As with gloo, the callbacks of its future have then run too."""
         self._queue.driver.note_wait(self.request)
         if not self.request.done:
-            try:
-                _wait(self._queue.wait, self.request, timeout)
-            except SessionEnded:
-                await_undoing()
-                raise
+            _wait(self._queue.wait, self.request, timeout)
         if self._error is not None:
             with contextlib.suppress(ValueError):
                 self._health.unheard.remove(self._error)
@@ -116,6 +114,8 @@ class CollectiveWork(dist.Work):  # type: ignore[misc]
         if self._queue.is_running_here:
             return self._finished
         self._queue.driver.wake()
+        if is_in_handler():  # The tensors are filled only while that waits.
+            self.request.sleep(PING_S)
         return self.request.done
 
     def is_success(self) -> bool:
@@ -145,12 +145,14 @@ class TransferWork(dist.Work):  # type: ignore[misc]
     ) -> None:
         super().__init__()
         self._p2p, self._transfer, self._ranks, self._into = p2p, transfer, ranks, into
+        self.operands = transfer.buffer if transfer.is_send else None
 
     @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
         _wait(self._p2p.wait, self._transfer, timeout)
         if (into := self._into) is not None:
-            into[...], self._into = self._transfer.buffer.reshape(into.shape), None
+            fill([(self._transfer.buffer.reshape(into.shape), into)], current_health())
+            self._into = None
         work_registry.note_waited(self)
         return True
 
@@ -171,7 +173,7 @@ class BlockWork(dist.Work):  # type: ignore[misc]
 
     def __init__(self, works: list[Any]) -> None:
         super().__init__()
-        self._works = works
+        self._works = self.operands = works
 
     @holding_signals
     def wait(self, timeout: timedelta | None = None) -> bool:
