@@ -113,6 +113,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Choosing a folder's files](choosing-a-folders-files.md) | A folder means the files that transformers would load. |
 | [Splits of quantized layers](splits-of-quantized-layers.md) | A table of formats checks each split of a weight and its scales against their logical shape. |
 | [Refusing short gaps and fused convolutions](short-gaps-and-convolutions.md) | Zeros that fill whole blocks of a file are damage, and only experts have a free leading axis. |
+| [Pinned checkpoints](pinned-checkpoints.md) | The names of the first session's shards decide what later ones may load. |
 
 ### Saved values
 

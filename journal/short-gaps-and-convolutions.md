@@ -18,6 +18,7 @@ Twelve published checkpoints were tried with no digest: GPT-2, DistilGPT-2, T5, 
 Each then got 100 gaps of 64 KiB, one at a time, at random multiples of 4 KiB. 1,023 of the 1,200 were refused: 90 to 100 in each transformer, but 39 in DETR and 11 in ResNet-50. A convolution's rows are its last axis, which is too short to have an inside.
 
 **Cost.** A file with no digest is now read once more, from its first wanted tensor to its last: 0.05 to 0.08 s a GiB from the page cache, on one thread for each file. A file that does not fit in memory is read from its disk again, as one with a digest already is. Probing each 64 KiB was not built: it would miss single blocks, and makes 16,384 small reads a GiB.
+A supervisor's later sessions skip this, since [their pin](pinned-checkpoints.md) is a digest.
 
 ## Convolutions
 

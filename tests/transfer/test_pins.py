@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import contextvars
 import json
 import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,6 +18,7 @@ from safetensors.numpy import save, save_file
 import oarlock
 from oarlock._controller.transfer import push
 from oarlock._controller.transfer.pins import Pins
+from tests.support.fleet import until
 
 SMALL, LARGE = 4, 1 << 20
 """A small shard travels in its command, and a large one is pushed."""
@@ -192,12 +195,16 @@ def test_a_first_run_that_fails_pins_nothing(session, run, current, fails):
     assert versions(run(session.load_checkpoint, point(current, "v1"))) == {2}
 
 
-def test_a_link_may_move_between_two_loads_of_a_first_run(session, run, current):
-    def load():
-        first = session.load_checkpoint(point(current, "v1"), {"b": oarlock.SKIP})
-        return versions(first) | versions(session.load_checkpoint(point(current, "v2"), {"a": oarlock.SKIP}))
+@pytest.mark.parametrize("change", ["link", "index"])
+def test_a_path_may_not_change_between_two_loads_of_a_first_run(session, run, current, change):
+    def load(between):
+        first = session.load_checkpoint(current, {"b": oarlock.SKIP})
+        between()
+        return versions(first) | versions(session.load_checkpoint(current, {"a": oarlock.SKIP}))
 
-    assert run(load) == run(load) == {1}
+    with pytest.raises(ValueError, match="has changed since this call"):
+        run(load, partial(point, current, "v2") if change == "link" else partial(write, current, 2))
+    assert run(load, bool) == run(load, partial(point, current, "v1")) == {2}
 
 
 def test_a_link_may_move_during_a_later_load(session, run, current):
@@ -208,11 +215,17 @@ def test_a_link_may_move_during_a_later_load(session, run, current):
     assert versions(run(session.load_checkpoint, current, moving_rule)) == {1}
 
 
-def test_a_first_run_may_write_its_checkpoint_between_loads(session, run, tmp_path):
+def test_a_first_run_may_look_at_a_checkpoint_that_is_not_yet_final(session, run, tmp_path):
     def load():
-        return [versions(session.load_checkpoint(write(tmp_path, version))) for version in (1, 2)]
+        oarlock.checkpoint_tensors(write(tmp_path, 1))
+        return versions(session.load_checkpoint(write(tmp_path, 2)))
 
-    assert run(load) == [{1}, {2}]
+    assert run(load) == run(load) == {2}
+
+
+def test_a_task_that_outlives_its_function_is_not_pinned(session, run, current):
+    context = run(lambda: (session.load_checkpoint(current), contextvars.copy_context()))[1]
+    assert versions(context.run(session.load_checkpoint, point(current, "v2"))) == {2}
 
 
 @pytest.mark.parametrize("has_moved", [False, True])
@@ -278,3 +291,91 @@ def test_hosts_look_for_their_copies_at_the_given_path_until_it_leads_elsewhere(
         asked.clear()
         run(session.load_checkpoint, point(link, target))
         assert asked == {str(expected)} and not sent()
+
+
+def set_up(path, session):
+    return SimpleNamespace(session=session, weights=session.load_checkpoint(path, {"*": 0}, keep=True))
+
+
+def load_into(path, model):
+    model.weights = model.session.load_checkpoint(path)
+
+
+def lose_a_session(supervisor):
+    with supervisor.use() as model:
+        session = model.session
+    os.kill(session.members[0].pid, 9)
+    until(lambda: session.ending, 60)
+
+
+def served(supervisor, replicas=1):
+    """By all of the replicas."""
+
+    def ask_all():
+        for key in range(20):
+            with supervisor.use(key=key) as model:
+                seen[model.session] = versions(model.weights)
+        return len(seen) >= replicas
+
+    seen = {}
+    until(ask_all, 60)
+    return set().union(*seen.values())
+
+
+def test_replicas_serve_one_checkpoint_until_replace(current):
+    with oarlock.Supervisor(partial(set_up, current), 2, replicas=2) as supervisor:
+        assert served(supervisor, 2) == {1}
+        point(current, "v2")
+        lose_a_session(supervisor)
+        assert served(supervisor, 2) == {1}
+        supervisor.replace()
+        point(current, "v1")
+        lose_a_session(supervisor)
+        assert served(supervisor, 2) == {2}
+
+
+def test_a_replace_that_fails_keeps_the_pin(current, tmp_path):
+    with oarlock.Supervisor(partial(set_up, current), 1) as supervisor:
+        assert served(supervisor) == {1}
+        point(current, "absent")
+        with pytest.raises(FileNotFoundError):
+            supervisor.replace()
+        point(current, "v2")
+        lose_a_session(supervisor)
+        assert served(supervisor) == {1}
+
+
+@pytest.mark.parametrize("is_updated", [False, True])
+def test_replace_mends_a_service_whose_files_were_rewritten(current, tmp_path, is_updated):
+    with oarlock.Supervisor(partial(set_up, current), 1) as supervisor:
+        if is_updated:
+            supervisor.update(partial(load_into, tmp_path / "v2"))
+        version = 1 + is_updated
+        assert served(supervisor) == {version}
+        for name in "ab":
+            rewrite(tmp_path / f"v{version}/{name}{version}.safetensors", [3] * SMALL)
+        lose_a_session(supervisor)
+        with pytest.raises(ValueError, match=REMEDY):
+            served(supervisor)
+        supervisor.replace()
+        assert served(supervisor) == {3}
+
+
+def test_each_update_reads_its_path_anew_and_once(current, tmp_path):
+    def load_and_move(model):
+        load_into(current, model)
+        point(current, write(tmp_path / "v3", 3))
+
+    with oarlock.Supervisor(partial(set_up, current), 1, replicas=2) as supervisor:
+        assert served(supervisor, 2) == {1}
+        point(current, "v2")
+        for version in 2, 3:
+            supervisor.update(load_and_move)
+            assert served(supervisor, 2) == {version}
+            lose_a_session(supervisor)
+            assert served(supervisor, 2) == {version}
+
+
+def test_a_request_may_load_what_it_likes(current):
+    with oarlock.Supervisor(partial(set_up, current), 1) as supervisor, supervisor.use() as model:
+        assert versions(model.session.load_checkpoint(point(current, "v2"))) == {2}

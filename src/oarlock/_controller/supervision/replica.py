@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, TypeVar
@@ -13,6 +15,7 @@ from oarlock._protocol.pace import Pace, Slow
 from oarlock._protocol.spec import Node
 
 _T = TypeVar("_T")
+Pinned = Callable[[object], AbstractContextManager[object]]
 
 
 def hosts_of(session: Session) -> list[str]:
@@ -47,6 +50,8 @@ class Replica(Generic[_T]):
     """The last one that succeeded on it. It then has all that were kept with that one."""
     awaits: Update | None = None
     """It was set up without the update that this one replaces, so no other can complete it."""
+    pinned: Pinned = nullcontext
+    """Given an update, a block that pins its loads on this session."""
     is_updating: bool = False
     seat: int = 0
     """Decides which keys it serves. Whichever takes its place takes that too."""
