@@ -2,7 +2,7 @@
 
 One worker of each node makes the folder, and all hold a lock on it. The agent removes it when the
 generation's processes have gone, or else the template or the relay does. If all three were killed, the next
-generation that is sent files finds it unlocked, and removes it.
+generation that is sent files finds it unlocked, and removes it. Whatever workers have written there stays.
 """
 
 from __future__ import annotations
@@ -12,6 +12,7 @@ import fcntl
 import hashlib
 import os
 import shutil
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +20,8 @@ from typing import NamedTuple
 import msgspec
 
 _DIGEST_BYTES = 32
+_UNPACKING, _SENT = ".unpacking", ".sent"
+"""The list of what was sent. It has the first name until it is whole, and so until any user's code runs."""
 try:
     _KERNEL = Path("/proc/sys/kernel/random/boot_id").read_text(encoding="ascii")[:8]
 except OSError:
@@ -51,12 +54,23 @@ def unpack_files(archive: bytes, folder: Path) -> None:
     _remove_abandoned(folder)
     folder.mkdir(0o700)
     hold(folder)
+    (listing := folder / _UNPACKING).touch()
+    sent: dict[bytes, list[int]] = {}
     for name, is_executable, data in msgspec.msgpack.decode(body, type=list[File]):
         path = folder / os.fsdecode(name)
         (path if data is None else path.parent).mkdir(0o700, parents=True, exist_ok=True)
+        sent |= {bytes(each): [] for each in reversed(path.relative_to(folder).parents)}
         if data is not None:
             path.write_bytes(data)
             path.chmod(0o500 if is_executable else 0o400)
+            os.utime(path, (time.time() - 2,) * 2)  # So any later write changes it, on the coarsest clock.
+        sent[name] = [] if data is None else _version(path)
+    listing.write_bytes(msgspec.msgpack.encode(sent))
+    listing.rename(folder / _SENT)
+
+
+def _version(path: Path) -> list[int]:
+    return [(status := path.lstat()).st_ino, status.st_mtime_ns]
 
 
 def hold(folder: Path) -> None:
@@ -67,8 +81,23 @@ def hold(folder: Path) -> None:
 
 
 def remove(folder: Path | None) -> None:
-    if folder:
-        shutil.rmtree(folder, ignore_errors=True)
+    """Removes what was sent, and its bytecode. The folder stays if it holds anything else."""
+    if not folder:
+        return
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        if (folder / _UNPACKING).exists():
+            return shutil.rmtree(folder, ignore_errors=True)
+        for name, version in reversed(msgspec.msgpack.decode((folder / _SENT).read_bytes()).items()):
+            with contextlib.suppress(OSError):
+                path = folder / os.fsdecode(name)
+                if not version:
+                    shutil.rmtree(path / "__pycache__", ignore_errors=True)
+                    path.rmdir()
+                elif _version(path) == version:
+                    path.unlink()
+        (folder / _SENT).unlink()
+    with contextlib.suppress(OSError):
+        folder.rmdir()
 
 
 def _remove_abandoned(beside: Path) -> None:
