@@ -18,7 +18,7 @@ from typing import Any
 from oarlock._codec import compiled, copied_modules, namespaces
 from oarlock._codec.names import BY_VALUE_MODULES, load_module, name_of
 from oarlock._codec.namespaces import Empty
-from oarlock._codec.sent_modules import EDITED, check_code, check_globals, is_edited
+from oarlock._codec.sent_modules import EDITED, check_closure, check_code, check_globals, is_edited, maker_of
 from oarlock._compat.bytecode import attributes_of, is_generated, nested_code, variables_of
 from oarlock._compat.classes import annotations_of
 from oarlock._native import build_function
@@ -124,7 +124,7 @@ def describe(function: FunctionType) -> tuple[Any, ...]:
     namespace = function.__globals__
     module_globals = {name: namespace[name] for name in _MODULE_GLOBALS if name in namespace}
     if is_edited(module_globals):
-        module_globals[EDITED] = True
+        module_globals[EDITED] = maker_of(function)
     annotations = annotations_of(function)
     return function.__code__, labels_of(function), annotations, module_globals, library_of(function)
 
@@ -227,6 +227,8 @@ def fill(function: FunctionType, captured: Captured) -> None:
     if attributes:
         for name, value in attributes.items():
             setattr(function, name, value)
+    if (cells or attributes) and EDITED in namespace:
+        check_closure(function)
 
 
 def refill(function: FunctionType, captured: Captured) -> None:

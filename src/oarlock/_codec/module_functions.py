@@ -6,6 +6,7 @@ made if the two are alike. For a decorated one the same wrappers will do, and th
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import sys
 from types import FunctionType
@@ -13,7 +14,9 @@ from typing import Any
 
 from oarlock._codec import functions
 from oarlock._codec.constants import are_same, is_simple
+from oarlock._codec.likeness import description
 from oarlock._codec.names import is_importable, look_up, name_of
+from oarlock._codec.sent_modules import is_edited, made_otherwise
 from oarlock._codec.unnamed import Route, assigned_place, decorated_place, label_of, parts_of
 from oarlock._compat.bytecode import variables_of
 
@@ -26,7 +29,7 @@ def reduce(value: Any, scope: functions.Scope) -> Any:
     copy = (copies := _Copies(scope, name.partition(":")[0])).of(value)
     if route:
         return _own_if_wrapped_alike, (name, route, None if copies.has_state else copy)
-    return _own_if_alike, (name, copy)
+    return _own_if_alike, (name, copy, is_edited(vars(sys.modules[name.partition(":")[0].partition("@")[0]])))
 
 
 def place_of(value: Any) -> tuple[str, Route] | None:
@@ -130,20 +133,28 @@ def _own_global(module: str, names: list[str], kind: str) -> Any:
     return found.popitem()[1]
 
 
-def _own_if_alike(name: str, copy: Any) -> Any:
-    try:
+def _own_if_alike(name: str, copy: Any, may_be_old: bool = False) -> Any:
+    """With `may_be_old`, a difference may come from an edit to the module, and not from the program."""
+    own = None
+    with contextlib.suppress(AttributeError):
         own = look_up(name)
-    except AttributeError:
-        return copy
+    if _are_alike(own, copy):
+        return own
+    if may_be_old and description(own) != description(copy):
+        raise made_otherwise(name)
+    return copy
+
+
+def _are_alike(own: Any, copy: Any) -> bool:
     pairs, alike = [(own, copy)], set()
     for one, other in pairs:
         if (id(one), id(other)) in alike or are_same(one, other):
             continue
         alike.add((id(one), id(other)))
         if not _is_same_code(one, other) or (parts := parts_of(one)).keys() != parts_of(other).keys():
-            return copy
+            return False
         pairs += [(parts[key], each) for key, each in parts_of(other).items()]
-    return own
+    return True
 
 
 def _is_same_code(one: Any, other: Any) -> bool:
