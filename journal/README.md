@@ -61,6 +61,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Only tested class hooks travel](only-tested-class-hooks-travel.md) | A script's class is refused if a library's untested hook took part in making it. |
 | [A module that travels by value has no state](a-copied-module-has-no-state.md) | One with an assigned or mutable global is refused. |
 | [Modules are sent as files](modules-sent-as-files.md) | With `py_modules`, a module keeps its state and its data files. |
+| [One version of each module](one-version-of-each-module.md) | Every load is compared, and absence is a version. Data files cannot be. |
+| [Files beside a sent module](files-beside-a-sent-module.md) | A host removes only what it was sent. |
 | [A tensor travels with its gradient and hooks](a-tensor-travels-with-its-gradient.md) | What the tensor holds goes with it, and its graph stays. |
 
 ### Collectives and messages
@@ -857,6 +859,6 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A global that a function had set met newer code](a-configured-global-met-new-code.md) | The comparison of a sent module's globals excused those that its functions assign |
 | [A tensor's gradient stayed behind](gradients-stay-behind.md) | Why 0.8.0 left it |
 | [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |
-| [An old lambda brings a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Open: closures, defaults and globals that a worker lacks are not compared |
+| [An old lambda brought a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Closures, defaults, their makers and absent globals are now compared. |
 | [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Only Oarlock's unread errors failed an update. |
 | [A fourth check of 0.8.0](a-fourth-check-of-0.8.md) | What it found, and the much that it did not cover |

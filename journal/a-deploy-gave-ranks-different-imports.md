@@ -34,9 +34,7 @@ An independent check of those fixes, run by a model, found two regressions and a
 - Settings that a launcher wrote just before the start counted as new, through the 2 s that were allowed for coarse clocks. Those now apply only to a time of whole seconds.
 - The finder of `pip install -e` comes after Python's, so its top-level files were never compared. They now are.
 
-**Still open.** A data file that a program opens cannot be told from one that is meant to change, such as new weights, so no fix is known. A module that `spec_from_file_location` loads is such a file, and asks no finder. Zip files and other libraries' finders were not tried: one loader serves all of their modules, and those need have no file (`test_ranks_do_not_mix_two_versions_of_a_zip_file`).
-Files that were in Python's own folders at the start, and change with no record, are not compared: that takes the thousands of round trips. The test is `test_ranks_do_not_mix_two_versions_of_a_data_file`.
-A rank that finds no module and keeps a fallback makes the same imports as one that checks for a package before installing it, here or on another host: `test_ranks_do_not_mix_a_fallback_with_a_module_that_came_later`. `py_modules` covers these for the program's own packages.
+**Left open in 0.8.0.** Data files, modules that are loaded by path, from zip files or by other libraries' finders, files in Python's own folders that change with no record, and fallbacks for a module that comes later. [A later rule](one-version-of-each-module.md) closes what can be closed.
 
 **Cost.** Three store calls, and up to three keys, for each of the program's own or newly installed modules that a worker imports. Two `stat`s for each of a library's.
 An import that fails took 0.4 to 0.9 ms in place of 0.13, on a loaded machine. Where its folders have changed it also asks the store, and took 1 to 2.8 ms.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import importlib.util
 import sys
 from collections.abc import Callable, Sequence
@@ -16,6 +17,18 @@ def when_imported(action: Callable[[Any], None], name: str) -> None:
         action(sys.modules[name])
     else:
         sys.meta_path.insert(0, _ImportHook(action, name))
+
+
+def before_each_module(action: Callable[[ModuleSpec, bool], None]) -> None:
+    """Calls `action` as any module is about to be made. It is told whether that is loaded by its path."""
+    make, machinery = importlib.util.module_from_spec, vars(sys.modules["importlib._bootstrap"])
+
+    @functools.wraps(make)
+    def module_from_spec(spec: ModuleSpec) -> ModuleType:
+        action(spec, sys._getframe(1).f_globals is not machinery)
+        return make(spec)
+
+    machinery["module_from_spec"] = importlib.util.module_from_spec = module_from_spec
 
 
 class _ImportHook:

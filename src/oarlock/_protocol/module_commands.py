@@ -51,7 +51,7 @@ class _NotedFiles:
 
     def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> None:
         if (spec := PathFinder.find_spec(name, path)) and spec.origin:
-            self.digests.setdefault(spec.origin, digest_of(spec.origin))
+            note_preloaded(spec.origin)
 
 
 def digest_of(path: str) -> int | None:
@@ -68,6 +68,11 @@ _noted = _NotedFiles()
 def is_preloading() -> bool:
     """`check_imports` compares those files, and has the start tried again."""
     return _noted in sys.meta_path
+
+
+def note_preloaded(file: str) -> None:
+    if file not in _noted.digests:
+        _noted.digests[file] = digest_of(file)
 
 
 def import_modules(names: tuple[str, ...]) -> None:

@@ -1,25 +1,32 @@
-"""Keeps a worker from importing a package that was installed anew, since others may have the earlier one."""
+"""Keeps a worker from importing an installed package that has changed, since others may have the old one."""
 
 from __future__ import annotations
 
+import base64
 import contextlib
 import csv
+import functools
+import hashlib
 import os
 from collections.abc import Callable, Iterable
 from importlib.machinery import all_suffixes
 from pathlib import Path
 
+from oarlock._os.file_changes import has_changed_since
+
 
 class Upgrades:
-    """Watches the records that installers keep in `folders`. It compares no time with a clock."""
+    """Watches the records that installers keep in `folders`."""
 
-    def __init__(self, folders: Iterable[str], is_second: Callable[[str, str], bool]) -> None:
+    def __init__(self, folders: Iterable[str], began_s: float, is_second: Callable[[str, str], bool]) -> None:
         """`is_second` judges a package that was not there at the start, given its name and its records."""
         self._folders, self._is_second = tuple(folders), is_second
         self._seen = self._first_times = self._times()
         self._first_entries = self._entries()
         self._first = _records_among(self._first_entries)
         self._began_ns = max(map(_changed_ns, [*self._folders, *(f"{each}/RECORD" for each in self._first)]))
+        self._began_s = max(began_s, self._began_ns / 1e9 + 1e-6)  # A file server's clock may be ahead.
+        self._first_places = set(map(place_of, self._first_entries))
         self._changed: dict[str, tuple[int, int]] = {}
         self._files: dict[str, str] = {}
         """Those that have been installed since the start, each with its package's folder of records."""
@@ -51,18 +58,46 @@ class Upgrades:
                     files |= dict.fromkeys(listed, path)
                     whole.add(_name_of(path))
             self._removed = sorted(set(map(_name_of, self._first)) - whole)
-            self._gone = set(map(place_of, self._first_entries)) - set(map(place_of, entries))
+            self._gone = self._first_places - set(map(place_of, entries))
             self._files, self._changed, self._seen = files, changed, times
         return times != self._first_times
 
-    def is_new(self, path: str) -> bool:
+    def _is_new(self, path: str) -> bool:
         """It may also have been linked into another environment, or have gone."""
         return path.startswith(self._folders) and not 0 < _changed_ns(path) <= self._began_ns
+
+    def _inside(self, file: str) -> list[str]:
+        """The file, and then the folders of its package."""
+        parent = os.path.dirname(file)
+        return [file] if parent in (*self._folders, "/") else [file, *self._inside(parent)]
+
+    def is_added(self, file: str) -> bool:
+        """Whether it is part of a package that was not there at the start."""
+        return file in self._files or place_of(self._inside(file)[-1]) not in self._first_places
+
+    def is_edited(self, file: str) -> bool:
+        """uv and conda also change a file's time, as they link it into another environment."""
+        with contextlib.suppress(OSError):
+            path, *folders = map(Path, self._inside(file))
+            if has_changed_since(self._began_s, reversed(folders)):
+                return True
+            if has_changed_since(self._began_s, [path]):
+                status, digest = path.stat(), hashlib.sha256(path.read_bytes()).digest()
+                is_moved = status.st_nlink == 1 and path.parent.stat().st_mtime >= status.st_ctime - 0.01
+                is_recorded = (
+                    self._digests.get(file) == f"sha256={base64.urlsafe_b64encode(digest).decode()[:-1]}"
+                )
+                return status.st_mtime >= self._began_s or is_moved or not is_recorded
+        return False
+
+    @functools.cached_property
+    def _digests(self) -> dict[str, str]:
+        return {file: digest for each in self._first for file, digest in _listed_in(each).items()}
 
     def behind_file(self, file: str) -> str:
         """The package whose upgrade may have written it, if any."""
         if not (records := self._files.get(file)):
-            return self._removed[0] if self._removed and self.is_new(file) else ""
+            return self._removed[0] if self._removed and self._is_new(file) else ""
         package = _name_of(records)
         return package if package in map(_name_of, self._first) or self._is_second(package, records) else ""
 
@@ -104,9 +139,10 @@ def _name_of(path: str) -> str:
     return os.path.basename(path).partition("-")[0].lower().replace(".", "_")
 
 
-def _listed_in(path: str) -> list[str]:
-    """Nothing while the record is missing or ends within a line. An installer writes it last."""
+def _listed_in(path: str) -> dict[str, str]:
+    """Each file's digest. Nothing while the record is missing or ends within a line: it is written last."""
     with contextlib.suppress(OSError):
         if (text := Path(path, "RECORD").read_text("utf-8", "surrogateescape")).endswith(("\n", ",,")):
-            return [f"{os.path.dirname(path)}/{row[0]}" for row in csv.reader(text.split("\n")) if row]
-    return []
+            rows = filter(None, csv.reader(text.split("\n")))
+            return {f"{os.path.dirname(path)}/{row[0]}": "".join(row[1:2]) for row in rows}
+    return {}
