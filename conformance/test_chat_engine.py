@@ -469,6 +469,20 @@ def test_a_restart_refuses_other_weights_of_the_same_size_and_date(llama, tmp_pa
             supervisor.replace()
 
 
+def test_a_fault_after_the_weights_were_overwritten_names_the_operators_remedy(llama, tmp_path):
+    checkpoint = Checkpoint(str(shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)))
+    with supervise(checkpoint, Settings(cache_tokens=640, workers=1, standby=0)) as supervisor:
+        path = next(tmp_path.glob("*.safetensors"))
+        path.write_bytes(path.read_bytes()[:-4] + b"1234")
+        with supervisor.use() as replica, pytest.raises(oarlock.SessionEnded):
+            replica.workers.session.call(os._exit, 1).get()
+        with pytest.raises(oarlock.Refused, match="send SIGHUP"), supervisor.use():
+            pass
+        supervisor.update(load, new := checkpoint.with_new_weights(), key="weights")
+        with supervisor.use() as replica:
+            assert replica.workers.checkpoint is new
+
+
 def test_a_text_stays_on_a_retired_replica_while_no_other_has_its_weights(llama, smol, tmp_path):
     new, expected = write_model(tmp_path, smol, "llama", seed=1)
     updated, may_fail = [], threading.Event()

@@ -51,7 +51,11 @@ class Replica:
 def load(replica: Replica, checkpoint: Checkpoint) -> None:
     """For `Supervisor.update`."""
     workers, is_first = replica.workers, not replica.workers.checkpoint
-    workers.load(checkpoint)
+    try:
+        workers.load(checkpoint)
+    except ValueError:  # If the files have changed, an operator's remedy is a signal, and not `replace`.
+        checkpoint.check_unchanged()
+        raise
     if is_first:
         log.info("Worker processes: %s", " ".join(str(member.pid) for member in workers.session.members))
 
