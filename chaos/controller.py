@@ -137,6 +137,8 @@ class Supervised:
                 self.serving.stop.set()
                 self.retired.append(self.serving)
             self.serving, self.blocks[traffic] = traffic, block
+            # Its swaps are checked within one generation, so no later session needs them.
+            traffic.session._streams.exclusive.is_refused = False
             traffic.run()
         self.recorder.write("handed out", asked=asked, epoch=traffic.epoch, model=model)
         for each in self.retired:

@@ -111,7 +111,8 @@ def test_a_supervisor_that_dies_before_it_has_followed_a_move_is_seen_to_end(age
         import sys, time, oarlock
         from tests.saved.values import save
         with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:]) as supervisor:
-            saved = save(state_of(supervisor), 1, copies=1)
+            with supervisor.use() as session:
+                saved = save(session, 1, copies=1)
             supervisor.update(lambda session: session.restore(saved))
             print(saved._terms.id, *saved.hosts, flush=True)
             time.sleep(600)
@@ -148,7 +149,8 @@ def test_a_supervisor_that_dies_with_answers_unread_is_seen_to_end(agents, helpe
             holds_client().loop.after(0.1, die_once_all_is_answered if any(e._open for e in callers) else die)
 
         with oarlock.Supervisor(lambda session: session, 1, hosts=sys.argv[1:2]) as supervisor:
-            saved = save(state_of(supervisor), 1)
+            with supervisor.use() as session:
+                saved = save(session, 1)
             supervisor.update(lambda session: session.restore(saved))
             print(saved._terms.id, flush=True)
             holds_client().soon(die_once_all_is_answered)
