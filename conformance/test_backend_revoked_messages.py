@@ -32,8 +32,9 @@ def session(workers):
     yield workers
     workers.recover()
     see_errors(workers)
-    workers.on(0).send(send_step, 9)
-    assert outcome(workers.on(1).call(receive_step)) == 9
+    with workers.step():
+        workers.on(0).send(send_step, 9)
+        assert outcome(workers.on(1).call(receive_step)) == 9
 
 
 def outcome(ref, rank=None):
@@ -59,13 +60,22 @@ def receive_step(is_bad=False, tag=0, source=0):
     return int(into)
 
 
+def test_a_tensor_passes_between_bare_calls_only_with_a_rising_tag(session):
+    got = []
+    for tag in 101, 102, 102:
+        session.on(0).send(send_step, tag, tag=tag)
+        got.append(outcome(session.on(1).call(receive_step, tag=tag)))
+    assert got == [101, 102, REFUSED]
+
+
 @pytest.mark.parametrize("source", [0, None])
 @pytest.mark.parametrize("bad_rank", [0, 1])
 def test_a_stage_that_fails_before_torchs_send_or_recv_shifts_nothing(session, bad_rank, source):
     answers = []
     for step in range(3):
-        session.on(0).send(send_step, step, (step, bad_rank) == (1, 0))
-        answers.append(session.on(1).call(receive_step, (step, bad_rank) == (1, 1), source=source))
+        with session.step():
+            session.on(0).send(send_step, step, (step, bad_rank) == (1, 0))
+            answers.append(session.on(1).call(receive_step, (step, bad_rank) == (1, 1), source=source))
     assert list(map(outcome, answers)) == [0, "ValueError" if bad_rank else REFUSED, REFUSED]
 
 
@@ -82,12 +92,14 @@ def test_no_tensor_crosses_an_unseen_error_of_only_one_end(session, bad_rank, so
 
 
 def test_recover_discards_tensors_of_every_tag(session):
-    for tag in (1, 2):
-        session.on(0).send(send_step, tag, tag=tag)
-    assert outcome(session.on(1).call(receive_step, tag=2)) == 2
+    with session.step():
+        for tag in (1, 2):
+            session.on(0).send(send_step, tag, tag=tag)
+        assert outcome(session.on(1).call(receive_step, tag=2)) == 2
     session.recover()
-    session.on(0).send(send_step, 5, tag=1)
-    assert outcome(session.on(1).call(receive_step, tag=1)) == 5
+    with session.step():
+        session.on(0).send(send_step, 5, tag=1)
+        assert outcome(session.on(1).call(receive_step, tag=1)) == 5
 
 
 @pytest.mark.parametrize("bad_rank", [0, 1, None])
@@ -101,8 +113,9 @@ def test_an_irecv_of_an_earlier_command_fails_and_is_never_filled(session, bad_r
     assert outcome(session.on(1).call(lambda work: work.wait(), work)) == REFUSED
     session.recover()
     see_errors(session)
-    session.on(0).send(send_step, 1)
-    assert (outcome(session.on(1).call(receive_step)), int(into.get())) == (1, -1)
+    with session.step():
+        session.on(0).send(send_step, 1)
+        assert (outcome(session.on(1).call(receive_step)), int(into.get())) == (1, -1)
 
 
 @pytest.mark.parametrize("count", [1, 1 << 20])
@@ -139,12 +152,13 @@ def test_an_irecv_that_is_refused_stops_no_send_before_its_wait(session):
         send_step(3)
         work.wait()
 
-    session.on(2).send(dist.send, torch.tensor([1]), 0)
-    session.on(0).send(dist.recv, torch.tensor([-1]), 2)
-    session.on(2).send(check, True)
-    session.on(0).send(until, lambda: current().p2p._revocation.may_refuse())
-    relayed = session.on(0).call(relay)
-    assert (outcome(session.on(1).call(receive_step)), outcome(relayed)) == (3, REFUSED)
+    with session.step():
+        session.on(2).send(dist.send, torch.tensor([1]), 0)
+        session.on(0).send(dist.recv, torch.tensor([-1]), 2)
+        session.on(2).send(check, True)
+        session.on(0).send(until, lambda: current().p2p._revocation.may_refuse())
+        relayed = session.on(0).call(relay)
+        assert (outcome(session.on(1).call(receive_step)), outcome(relayed)) == (3, REFUSED)
 
 
 def test_a_failed_commands_half_read_irecv_does_not_overwrite_the_next_commands_value(session):
@@ -181,9 +195,10 @@ def test_a_failed_commands_half_sent_isend_arrives_as_it_was_though_its_tensor_i
         return int(into.min()), int(into.max())
 
     tensor = session.on(0).call(torch.ones, 1 << 23)
-    session.on(0).send(fail, tensor)
-    session.on(0).call(lambda tensor: len(tensor.fill_(2)), tensor).get()
-    assert outcome(session.on(1).call(receive)) == (1, 1)
+    with session.step():
+        session.on(0).send(fail, tensor)
+        session.on(0).call(lambda tensor: len(tensor.fill_(2)), tensor).get()
+        assert outcome(session.on(1).call(receive)) == (1, 1)
 
 
 class Prefetcher:
@@ -203,11 +218,10 @@ class Prefetcher:
         return got
 
 
-@pytest.mark.parametrize("in_steps", [False, True])
 @pytest.mark.parametrize("recovers", [False, True])
-def test_an_irecv_that_was_posted_ahead_gives_a_bad_requests_value_to_no_other(session, recovers, in_steps):
+def test_an_irecv_that_was_posted_ahead_gives_a_bad_requests_value_to_no_other(session, recovers):
     def ask(number, *arguments):
-        with session.step() if in_steps else contextlib.nullcontext():
+        with session.step():
             session.on(0).send(send_step, number)
             answer = session.on(1).call(Prefetcher.run, stage, *arguments)
         return outcome(answer)

@@ -147,7 +147,8 @@ def test_a_refusal_bars_no_model_that_another_stream_is_training(session, tmp_pa
         session.sync()
         paused = other.call(step, healthy := other.call(layers, pause_in_backward))
         until(lambda: all(each.reached for each in gates), 120)
-        failed = session.call(fail_on_rank_1)
+        with session.step():
+            failed = session.call(fail_on_rank_1)
         refused = session.call(lambda loss, _: loss.backward(), loss, model).fetch().exception()
         assert failed.fetch().exception() and isinstance(refused.exception, oarlock.CollectiveRefused)
         session.call(oarlock.barrier).gather()  # The workers now know that the error was seen.

@@ -54,8 +54,9 @@ def traits(tensor):
 
 def between_workers(session, tensor):
     held = session.put(tensor)
-    received = session.on(1).call(oarlock.recv, 0)
-    session.on(0).send(oarlock.send, held, 1)
+    with session.step():
+        received = session.on(1).call(oarlock.recv, 0)
+        session.on(0).send(oarlock.send, held, 1)
     return received.get()
 
 

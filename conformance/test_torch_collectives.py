@@ -64,13 +64,15 @@ def test_a_tensor_can_be_the_only_template_or_take_an_arrays_result(session):
 
 def test_a_sent_tensor_arrives_as_a_tensor(session):
     sent = torch.rand(300, 500).bfloat16().T
-    session.on(0).send(lambda: [oarlock.send(value, 2) for value in (sent, sent, {"hidden": sent})])
 
     def receive():
         out = torch.empty(500, 300, dtype=torch.bfloat16)
         return oarlock.recv(0), oarlock.recv(0, out=out) is out and out, oarlock.recv(0)["hidden"]
 
-    for got in session.on(2).call(receive).get():
+    with session.step():
+        session.on(0).send(lambda: [oarlock.send(value, 2) for value in (sent, sent, {"hidden": sent})])
+        received = session.on(2).call(receive)
+    for got in received.get():
         assert got.dtype == sent.dtype and got.equal(sent)
 
 
@@ -134,8 +136,9 @@ def test_autograd_notices_a_saved_tensor_that_is_received_into(session, sent):
     def receive():
         return backward_is_refused(torch.zeros(2), lambda out: oarlock.recv(0, out=out))
 
-    session.on(0).send(oarlock.send, sent, 1)
-    assert session.on(1).call(receive).get()
+    with session.step():
+        session.on(0).send(oarlock.send, sent, 1)
+        assert session.on(1).call(receive).get()
 
 
 def test_a_sum_in_place_that_overwrites_nothing_saved_keeps_its_gradient(session):

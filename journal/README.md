@@ -26,6 +26,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [A failure revokes messages](a-failure-revokes-messages.md) | Until `recover()`, a value reaches only a receive in the command that sent it. |
 | [How `recover()` knows that it is between steps](recover-knows-whether-it-is-between-steps.md) | `step()` blocks mark the steps, and the workers say which other commands moved messages. |
 | [Telling a bad step from half a swap](a-bad-step-or-half-a-swap.md) | Each message lists its sender's new failures, and the receiver judges them. |
+| [Three rules for bare calls](three-rules-for-bare-calls.md) | A call in no block fails on all or ends the generation, keeps its values, and waits for a step. They replace the telling of other streams, and `recover()`'s doubts. |
+| [State that no runtime can see](state-that-no-runtime-can-see.md) | Five pairs of programs, one right and one wrong, that give the runtime the same bytes. |
 | [Communication belongs to a running command](communication-belongs-to-a-command.md) | A thread or task needs its command's permit, which expires with that command. |
 | [A signal's handler waits for its collective](a-handler-waits-for-its-collective.md) | So it never sees a half-written array. |
 | [A handler and a fill take turns](a-handler-and-a-fill-take-turns.md) | No `out` is filled while a handler runs, so an overdue one can run beside its call. |

@@ -84,7 +84,8 @@ class Workers:
 
     async def save(self, result: Result, ttl_s: float) -> oarlock.Saved:
         """Saves the pages that its row asked to copy."""
-        copy = await self._copies.aio.call(Outcome.get_copy, result.outcome, result.row)
+        async with self._copies.step():  # So that an error costs only this save.
+            copy = await self._copies.aio.call(Outcome.get_copy, result.outcome, result.row)
         confirmed = await self._copies.aio.save(copy, ttl_s=ttl_s)
         return await confirmed
 

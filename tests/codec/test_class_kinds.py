@@ -246,6 +246,7 @@ LINKED = {
 def test_a_class_can_first_arrive_from_another_worker(session, kind):
     script = run(KINDS[kind])
     f, x = script["f"], script["x"]
-    received = session.on(1).call(lambda: (pair := oarlock.recv(0))[0](pair[1]))
-    session.on(0).send(oarlock.send, (f, x), 1)
+    with session.step():
+        received = session.on(1).call(lambda: (pair := oarlock.recv(0))[0](pair[1]))
+        session.on(0).send(oarlock.send, (f, x), 1)
     assert received.get() == f(x)

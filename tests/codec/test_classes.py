@@ -115,8 +115,9 @@ def test_a_worker_passes_on_the_controllers_class_and_not_its_own_copy(session):
             A.offset = 100
             oarlock.send(A(), 1)
     """)
-    received = session.on(1).call(lambda: oarlock.recv(0).offset)
-    session.on(0).send(script["send"])
+    with session.step():
+        received = session.on(1).call(lambda: oarlock.recv(0).offset)
+        session.on(0).send(script["send"])
     assert received.get() == 0
     assert session.call(lambda cls: cls.offset, script["A"]).gather() == [100, 0]
 

@@ -248,8 +248,8 @@ def test_a_change_does_not_wait_for_a_stage_whose_partner_comes_later(session):
     cls, streams = run(READER.format([]))["Model"], [session.stream(), session.stream()]
     model = session.call(cls)
     for stream in streams:
-        stream.on(0).send(cls.run, model, lambda: oarlock.send(bytes(8 << 20), to=1))
-    received = [stream.on(1).call(cls.run, model, lambda: len(oarlock.recv(0))) for stream in streams]
+        stream.on(0).send(cls.run, model, lambda: oarlock.send(bytes(8 << 20), to=1, tag=1))
+    received = [stream.on(1).call(cls.run, model, lambda: len(oarlock.recv(0, tag=1))) for stream in streams]
     assert [each.get() for each in received] == [8 << 20] * 2
 
 

@@ -220,8 +220,9 @@ def test_values_arrive_whole_and_in_order_across_commands(session):
         return np.array_equal(last["ids"], np.arange(MB)), last["objects"].tolist()
 
     for source, to, into in [(0, 1, None), (3, 0, np.asarray), (1, 3, strided), (1, 0, None)]:
-        session.on(source).send(send, to)
-        assert session.on(to).call(receive, source, into).get(timeout_s=60) == (True, [None, "x"])
+        with session.step():
+            session.on(source).send(send, to)
+            assert session.on(to).call(receive, source, into).get(timeout_s=60) == (True, [None, "x"])
 
 
 def passed_on(x):
@@ -268,10 +269,11 @@ def test_a_small_send_needs_no_receiver_yet(session):
     def receive_all():
         return [int(oarlock.recv(peer).max()) for peer in range(4) if peer != oarlock.rank()]
 
-    for rank in reversed(range(4)):
-        session.on(rank).call(send_to_all).get(timeout_s=60)
-    rig.works(session)
-    assert session.call(receive_all).gather(60) == [[1, 2, 3], [0, 2, 3], [0, 1, 3], [0, 1, 2]]
+    with session.step():
+        for rank in reversed(range(4)):
+            session.on(rank).call(send_to_all).get(timeout_s=60)
+        rig.works(session)
+        assert session.call(receive_all).gather(60) == [[1, 2, 3], [0, 2, 3], [0, 1, 3], [0, 1, 2]]
 
 
 def test_bad_arguments_raise_and_the_session_lives(local):

@@ -114,8 +114,9 @@ def stuck_in_a_group(session):
 
 
 def idle_sender(session):
-    session.on(3).send(oarlock.send, "the only one", 1)
-    return session.on(1).call(lambda: [oarlock.recv(3), oarlock.recv(3)])
+    with session.step():
+        session.on(3).send(oarlock.send, "the only one", 1)
+        return session.on(1).call(lambda: [oarlock.recv(3), oarlock.recv(3)])
 
 
 def idle_receiver(session):
@@ -160,9 +161,10 @@ def test_a_cycle_of_sends_or_receives_is_shown(call):
     ],
 )
 def test_a_value_that_is_not_the_one_expected_is_a_mismatch(local, value, options, shown):
-    local.on(0).send(oarlock.send, value, 1)
-    with rig.raises_within(AT_ONCE_S, oarlock.CollectiveMismatch) as caught:
-        local.on(1).call(oarlock.recv, 0, **options).get()
+    with local.step():
+        local.on(0).send(oarlock.send, value, 1)
+        with rig.raises_within(AT_ONCE_S, oarlock.CollectiveMismatch) as caught:
+            local.on(1).call(oarlock.recv, 0, **options).get()
     assert shown in caught.value.cause
 
 
@@ -177,19 +179,20 @@ def test_waiting_for_a_worker_that_is_busy_or_moving_is_no_failure(reason):
         oarlock.send(oarlock.recv(0), 2)
 
     with rig.open_session(4, "hosts", stall_timeout_s=STALL_S) as session:
-        session.on(1).send(relay)
-        last = session.on(2).call(oarlock.recv, 1)
-        session.on(3).send(lambda: oarlock.send(np.zeros(8 * MB), 0))
-        for work_of_first in [be_busy] if reason == "busy" else [lambda: time.sleep(STALL_S / 10)] * 30:
-            session.on(0).send(work_of_first)
-        session.on(0).send(lambda: oarlock.send(oarlock.recv(3).size, 1))
+        with session.step():
+            session.on(1).send(relay)
+            last = session.on(2).call(oarlock.recv, 1)
+            session.on(3).send(lambda: oarlock.send(np.zeros(8 * MB), 0))
+            for work_of_first in [be_busy] if reason == "busy" else [lambda: time.sleep(STALL_S / 10)] * 30:
+                session.on(0).send(work_of_first)
+            session.on(0).send(lambda: oarlock.send(oarlock.recv(3).size, 1))
         assert last.get(timeout_s=60) == 8 * MB
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("size_bytes", [MB, 32 * MB], ids=["sender long gone", "sender waiting"])
 def test_a_value_that_crawls_is_no_failure(size_bytes):
-    with proxied_session() as (session, proxy):
+    with proxied_session() as (session, proxy), session.step():
         session.on(0).send(oarlock.send, None, 3)
         session.on(3).call(oarlock.recv, 0).get(timeout_s=60)
         proxy.piece_bytes, began = lambda: 1 << 14, time.monotonic()
@@ -203,7 +206,7 @@ def test_a_value_that_crawls_is_no_failure(size_bytes):
 @pytest.mark.parametrize("size_bytes", [10_000, 32 * MB])
 @pytest.mark.timeout(60)
 def test_a_failed_link_is_an_error_while_the_sender_goes_on(fault, size_bytes):
-    with proxied_session() as (session, proxy):
+    with proxied_session() as (session, proxy), session.step():
         session.on(0).send(oarlock.send, None, 3)
         session.on(3).call(oarlock.recv, 0).get(timeout_s=60)
         ref = session.on(3).call(oarlock.recv, 0)

@@ -52,9 +52,10 @@ def test_a_kept_group_sums_on_the_stream_that_calls_it(layout):
 def test_a_kept_group_sends_on_the_stream_that_calls_it():
     with oarlock.Session(2) as session:
         group, first, second = session.call(oarlock.group, [0, 1]), session.stream(), session.stream()
-        first.on(0).call(lambda group: group.send("first", 1), group).get()
-        second.on(0).call(lambda group: group.send("second", 1), group).get()
-        received = [each.on(1).call(lambda group: group.recv(0), group).get() for each in (second, first)]
+        with first.step(), second.step():
+            first.on(0).call(lambda group: group.send("first", 1), group).get()
+            second.on(0).call(lambda group: group.send("second", 1), group).get()
+            received = [each.on(1).call(lambda group: group.recv(0), group).get() for each in (second, first)]
         assert received == ["second", "first"]
         assert session.call(
             lambda g: isinstance(g, oarlock.Group) and g == oarlock.group([1, 0]), group
@@ -229,7 +230,7 @@ def test_a_recv_that_a_signal_handler_breaks_off_never_drops_its_message(where):
         except Alarm:
             return oarlock.recv(0)
 
-    with oarlock.Session(2, transport="tcp") as session:
+    with oarlock.Session(2, transport="tcp") as session, session.step():
         session.on(0).send(lambda: [oarlock.send(word, 1) for word in ("first", "second")])
         with pytest.raises(oarlock.CollectiveMismatch, match=r"broke off .*recv"):
             session.on(1).call(receive).get()

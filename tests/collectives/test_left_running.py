@@ -248,7 +248,7 @@ def test_a_send_or_recv_that_waits_as_its_command_ends_keeps_its_place():
         until(current().health.is_waiting)
         return job
 
-    with oarlock.Session(2) as session:
+    with oarlock.Session(2) as session, session.step():
         first, second = session.on(0), session.on(1)
         job = first.call(leave_waiting, oarlock.recv, 1)
         session.sync()
@@ -275,7 +275,7 @@ def test_a_send_that_is_still_pickling_as_its_command_ends_is_not_overtaken():
         on_a_thread(lambda: oarlock.send(Slow(), 1))
         has_begun.wait()
 
-    with oarlock.Session(2) as session:
+    with oarlock.Session(2) as session, session.step():
         session.on(0).send(leave_pickling)
         session.on(0).send(oarlock.send, "new", 1)
         assert session.on(1).call(lambda: [oarlock.recv(0), oarlock.recv(0)]).get() == ["old", "new"]

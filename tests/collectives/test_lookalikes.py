@@ -1,4 +1,4 @@
-"""Programs that issue the commands of an open bug, and need today's outcome. Its fix must keep that."""
+"""Right programs that issue the same commands as wrong ones. No rule may refuse them."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,7 +30,7 @@ def test_so_may_stages_after_one_that_their_last_has_failed():
 
 
 def test_a_recv_may_wait_through_a_command_in_which_its_sender_only_prepares():
-    with quiet(2) as session:
+    with quiet(2) as session, session.step():
         batch = session.on(0).call(int, 2)
         received = session.on(1).call(oarlock.recv, 0)
         session.on(0).send(oarlock.send, batch, 1)
@@ -39,10 +39,10 @@ def test_a_recv_may_wait_through_a_command_in_which_its_sender_only_prepares():
 
 def test_another_thread_may_probe_the_workers_in_the_middle_of_a_step():
     with quiet(2) as session, ThreadPoolExecutor(1) as prober:
-        served = session.put({"tokens": 1})
+        served, probes = session.put({"tokens": 1}), session.stream()
         with session.step():
             session.on(0).send(count, served, 1)
-            assert prober.submit(lambda: session.call(len, served).get()).result() == 1
+            assert prober.submit(lambda: probes.call(len, served).get()).result() == 1
             assert session.on(1).call(count, served, 1).get() is None
 
 
@@ -55,7 +55,7 @@ def test_another_streams_job_outlives_a_bad_request_that_was_handled_while_it_wa
         served, stream = session.put({"tokens": 1}), session.stream()
         stream.send(gate.wait)
         summed = stream.call(add_up_tokens, served).fetch()
-        see(session.call(count, served, 99, [1]))
+        see(InSteps(session).call(count, served, 99, [1]))
         gate.open()
         assert summed.result() == 101
 

@@ -199,10 +199,11 @@ def test_a_quiet_ring_gives_its_pages_back_but_never_an_unread_message(local):
 
     sender, receiver, message = local.on(0), local.on(1), np.arange(50_000)
     for _ in range(4):
-        sender.call(oarlock.send, message, 1).get()
-        assert sender.call(trimmed_bytes).get() >= message.nbytes
-        assert (receiver.call(oarlock.recv, 0).get() == message).all()
-        assert sender.call(trimmed_bytes).get() <= os.sysconf("SC_PAGE_SIZE")
+        with local.step():
+            sender.call(oarlock.send, message, 1).get()
+            assert sender.call(trimmed_bytes).get() >= message.nbytes
+            assert (receiver.call(oarlock.recv, 0).get() == message).all()
+            assert sender.call(trimmed_bytes).get() <= os.sysconf("SC_PAGE_SIZE")
 
 
 def test_tidying_survives_memory_that_user_code_has_locked(local):
@@ -213,5 +214,6 @@ def test_tidying_survives_memory_that_user_code_has_locked(local):
         oarlock.recv(1)
         shard_memory._tidy()
 
-    local.on(1).send(lambda: oarlock.send(oarlock.recv(0), 0))
-    local.on(0).call(tidy_with_a_locked_ring).get()
+    with local.step():
+        local.on(1).send(lambda: oarlock.send(oarlock.recv(0), 0))
+        local.on(0).call(tidy_with_a_locked_ring).get()

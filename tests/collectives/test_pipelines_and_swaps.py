@@ -68,7 +68,7 @@ def test_a_stages_own_swap_whose_error_nobody_can_fetch_ends_the_generation(bad_
 def test_random_steps_are_refused_just_while_a_partial_swap_is_unseen(layout, seed):
     choices, (stages, width) = random.Random(f"{layout} {seed}"), [(2, 1), (4, 1), (2, 2)][seed % 3]
     with quiet(size := stages * width, layout) as session:
-        stream = session.stream() if seed % 2 else session
+        stream = session
         (requests := InSteps(stream)).send(step, model := stream.put({"weight": 0}), width)
         answers, refusals, kept = [], [], []
 

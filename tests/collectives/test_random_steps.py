@@ -182,13 +182,13 @@ def test_every_answer_is_its_own_requests_from_one_version_and_the_session_lives
 def test_no_answer_comes_from_a_plain_swap_that_failed_unseen(seed):
     with serving(seed) as service:
         pick, session = random.Random(seed), service.session
-        stream, shape = (
-            [session, session.stream()][(seed + seed // 2) % 2],
-            pick.choice([[[0, 2]], [[0], [2]]]),
-        )
-        _unread = [stream.on(ranks).call(swap, service.model, 9, {2: 0}) for ranks in shape]
-        stream.call(int).gather()
-        service.serve()
+        has_streams, shape = (seed + seed // 2) % 2, pick.choice([[[0, 2]], [[0], [2]]])
+        stream = session.stream() if has_streams else session
+        ending = pytest.raises(oarlock.CollectiveMismatch, match="failed alike")
+        with ending if has_streams else contextlib.nullcontext():
+            _unread = [stream.on(ranks).call(swap, service.model, 9, {2: 0}) for ranks in shape]
+            stream.call(int).gather()
+            service.serve()
         assert not service.answers
 
 

@@ -1,8 +1,9 @@
 """A failed command never shifts a value onto the wrong `recv`, ends the session, or leaves a peer waiting.
 
 A program is a list of words. s, r and b are a command that sends, receives or does both, and a digit is its
-step. ! makes it raise first, and ? afterwards; for b only at the sender (<) or the receiver (>) if so marked.
-B is a b in a `step` block. "raise" has the program get the last error, and "report" waits for `on_error`.
+step, which its tag names. ! makes it raise first, and ? afterwards; for b only at the sender (<) or the
+receiver (>) if so marked. B is a b in a `step` block. "raise" has the program get the last error, and
+"report" waits for `on_error`.
 """
 
 import asyncio
@@ -49,7 +50,7 @@ def stage(word):
     step, sends = int(word[1]), oarlock.rank() == 0
     if "!" in word and (">" if sends else "<") not in word:
         raise ValueError(word)
-    value = oarlock.send(step, 1) if sends else oarlock.recv(0)
+    value = oarlock.send(step, 1, tag=step + 1) if sends else oarlock.recv(0, tag=step + 1)
     if "?" in word:
         raise ValueError(word)
     return value
@@ -58,8 +59,9 @@ def stage(word):
 def assert_recovers(session, stream=None):
     (stream := stream or session).recover()
     see_errors(session)  # Outside a block, any of them could be half a swap.
-    stream.on(0).send(stage, "s9")
-    assert outcome(stream.on(1).call(stage, "r9")) == 9
+    with stream.step():
+        stream.on(0).send(stage, "s9")
+        assert outcome(stream.on(1).call(stage, "r9")) == 9
 
 
 PROGRAMS = {  # What each sound `recv` gets, in order. - is a refusal.
@@ -145,12 +147,12 @@ def relay(step, count, size_bytes, bad_rank, bad_at, _input=None):
 
     for index in range(count):
         perhaps_fail()
-        value = oarlock.recv(rank - 1) if rank else np.full(size_bytes // 8, 10 * step + index)
+        value = oarlock.recv(rank - 1, tag=step) if rank else np.full(size_bytes // 8, 10 * step + index)
         assert value.min() == value.max() == 10 * step + index
         got.append(int(value[0]))
         perhaps_fail()
         if rank + 1 < oarlock.size():
-            oarlock.send(value, rank + 1)
+            oarlock.send(value, rank + 1, tag=step)
     perhaps_fail()
     return got
 
@@ -160,9 +162,12 @@ def relay(step, count, size_bytes, bad_rank, bad_at, _input=None):
 def test_random_pipelines_give_no_wrong_value_and_work_after_recover(layout, seed):
     choices, stages, step = random.Random(f"{layout} {seed}"), 2 + seed % 3, 0
     with failing_session(stages, layout) as session:
-        streams = [session, session.stream()]
-        for _ in range(25):
-            stream, is_shared = choices.choice(streams), choices.random() < 0.3
+        streams = [session]
+        for turn in range(25):
+            if turn == 18:  # From here on, a call that may fail must be in a step.
+                see_errors(session)
+                streams.append(session.stream())
+            stream, is_shared = choices.choice(streams), choices.random() < 0.3 or len(streams) > 1
             steps, refs = [], []
             for _ in range(choices.randint(1, 5)):
                 step, count = step + 1, choices.choice([1, 1, 2, 3])
@@ -206,8 +211,9 @@ def test_a_failure_tells_a_chain_of_waiting_receives(layout, has_link):
         stream = session.stream()
         if has_link:
             stream.call(relay, 0, 1, 8, None, 0).gather()
-        later = [stream.on(rank).call(relay, 1, 1, 8, None, 0) for rank in (3, 2, 1)]
-        stream.on(0).send(int, "no number")
+        with stream.step():
+            later = [stream.on(rank).call(relay, 1, 1, 8, None, 0) for rank in (3, 2, 1)]
+            stream.on(0).send(int, "no number")
         assert list(map(outcome, later)) == [REFUSED] * 3
         assert_recovers(session, stream)
 
@@ -241,7 +247,11 @@ def test_a_recv_in_a_shared_command_that_sends_nothing_is_refused(bad_rank):
 def tick(number, bad_rank=None, bad_tick=None):
     if (oarlock.rank(), number) == (bad_rank, bad_tick):
         raise ValueError("a bad request")
-    return (number and oarlock.recv(0)) if oarlock.rank() else oarlock.send(number, 1)
+    return (
+        (number and oarlock.recv(0, tag=number))
+        if oarlock.rank()
+        else oarlock.send(number, 1, tag=number + 1)
+    )
 
 
 @pytest.mark.parametrize("ranks", [[0], [1], [0, 1]])
@@ -333,11 +343,12 @@ class Unloadable:
 
 def test_a_stage_that_is_never_called_shifts_nothing():
     with failing_session(2) as session:
-        first, other = session.on(0), session.stream()
+        first, other = session.on(0), InSteps(session.stream())
         for arguments in [(other.on(0).call(int, "no number"), 1), (Unloadable(), 1), ()]:
-            skipped = first.call(oarlock.send, *arguments)
-            answer = session.on(1).call(oarlock.recv, 0)
-            first.send(oarlock.send, 2, 1)
+            with session.step():
+                skipped = first.call(oarlock.send, *arguments)
+                answer = session.on(1).call(oarlock.recv, 0)
+                first.send(oarlock.send, 2, 1)
             assert outcome(answer) == REFUSED and outcome(skipped).endswith("Error")
             assert_recovers(session)
 

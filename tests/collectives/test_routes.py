@@ -107,10 +107,11 @@ def test_a_recv_that_differs_is_a_mismatch(session, options):
 
 
 def test_a_pickle_is_not_taken_for_an_array_of_its_bytes(session):
-    session.on(0).call(oarlock.send, "text", 1).gather()
-    out = np.empty(Serialized("text").size_bytes, "u1")
-    with pytest.raises(oarlock.CollectiveMismatch, match="not a plain array"):
-        session.on(1).call(lambda: oarlock.recv(0, out=out)).gather()
+    with session.step():
+        session.on(0).call(oarlock.send, "text", 1).gather()
+        out = np.empty(Serialized("text").size_bytes, "u1")
+        with pytest.raises(oarlock.CollectiveMismatch, match="not a plain array"):
+            session.on(1).call(lambda: oarlock.recv(0, out=out)).gather()
 
 
 @pytest.mark.parametrize("from_end", [1, 8000 + 9, 8000 + 40])
@@ -131,7 +132,11 @@ def test_a_failure_at_either_end_shifts_no_value(session, failing):
         def stage():
             if oarlock.rank() == fails_on:
                 raise ValueError("a bad request")
-            return oarlock.recv(0).item() if oarlock.rank() else oarlock.send(np.array(value), 1)
+            return (
+                oarlock.recv(0, tag=value).item()
+                if oarlock.rank()
+                else oarlock.send(np.array(value), 1, tag=value)
+            )
 
         session.on(0).call(stage).fetch().exception()
         return session.on(1).call(stage).fetch()
@@ -186,8 +191,9 @@ def test_posted_receives_are_filled_in_order_whichever_is_awaited(session, tags)
             current().p2p._dispatch = None
         return [awaited(each) for each in [irecv(tag) for tag in tags][::-1]][::-1]
 
-    session.call(lambda: oarlock.rank() or [isend(value, value % 2) for value in range(2, 6)]).gather()
-    assert session.on(1).call(receive).gather() == [[3, 5, 2, 4] if tags[0] else [2, 3, 4, 5]]
+    with session.step():
+        session.call(lambda: oarlock.rank() or [isend(value, value % 2) for value in range(2, 6)]).gather()
+        assert session.on(1).call(receive).gather() == [[3, 5, 2, 4] if tags[0] else [2, 3, 4, 5]]
 
 
 def test_no_posted_receive_spans_an_unseen_error(session):

@@ -111,11 +111,11 @@ def test_each_error_is_cleared_by_itself_and_not_by_on_error():
 
 def test_one_error_clears_the_commands_that_needed_its_result_on_any_stream():
     with quiet() as session:
-        stream, failed = session.stream(), session.call(fail_on, [1])
-        stream.send(fail_on, [], failed)
-        stream.send(fail_on, [0], failed)
+        stream, failed = session.stream(), InSteps(session).call(fail_on, [1])
+        InSteps(stream).send(fail_on, [], failed)
+        InSteps(stream).send(fail_on, [0], failed)
         assert "for want of the result" in refused(stream.call(total))
-        see(session.on(2).call(fail_on, [], failed))
+        see(InSteps(session).on(2).call(fail_on, [], failed))
         assert stream.call(total).get() == session.call(total).get() == 3
 
 
@@ -148,8 +148,7 @@ def test_outside_a_step_it_counts_against_all_once_its_rank_has_been_left_out_of
         session.on(1).put(1).get()
         failed = session.on(0).call(fail_on, [0])
         works(session)
-        (stream := session.stream()).on(1).send(fail_on, [])
-        stream.call(int).gather()
+        session.on(1).send(fail_on, [])
         refused(session.call(total))
         see(failed)
         works(session)
@@ -242,7 +241,7 @@ def test_bad_requests_and_clients_that_leave_stop_no_queued_step(gate, layout):
         for number in range(20):
             stream = streams[number % 2]
             stream.send(serve, -1)
-            stream.on(0).send(serve, -1)
+            InSteps(stream).on(0).send(serve, -1)
             leaving += [asyncio.create_task(client(stream, each)) for each in (-1, 1, Unloadable())]
             bad.append(asyncio.create_task(client(stream, -1)))
             good.append(asyncio.create_task(client(stream, number)))
@@ -327,7 +326,7 @@ def test_a_block_that_none_of_its_workers_can_load_ends_nothing():
                 failed = session.on(ranks).call(id, Unloadable())
             see(failed)
             assert stream.call(total).get() == 3
-        see(session.call(fail_on, [1]))
+        see(InSteps(session).call(fail_on, [1]))
         works(session)
 
 
@@ -411,7 +410,7 @@ class Model:
         return any(
             counts(is_plain, targets, failing, one, other)
             for its_stream, is_plain, targets, failing in self.unseen.values()
-            if is_plain or its_stream is stream
+            if its_stream is stream
             for one in members & failing
             for other in members - failing
         )
@@ -427,7 +426,8 @@ def test_random_failures_on_several_streams_refuse_just_what_the_model_does(odds
         return set(chance.sample(sorted(ranks), count))
 
     with quiet(4, ["auto", (2, 2), "tcp"][seed % 3]) as session:
-        streams = [(session, 1), (session.stream(), 0.9), (session.stream(), 0.5)]
+        another = (lambda: session) if odds_of_plain else session.stream  # Or a bare failure would end it.
+        streams = [(session, 1), (another(), 0.9), (another(), 0.5)]
         kinds, sums = {}, []
         for _ in range(400):
             stream, odds_of_all = chance.choice(streams)
@@ -450,8 +450,6 @@ def test_random_failures_on_several_streams_refuse_just_what_the_model_does(odds
             elif own := [ref for ref, each in model.unseen.items() if each[0] is stream]:
                 del model.unseen[ref := chance.choice(own)]
                 see(ref, kinds[ref])
-            if odds_of_plain:  # Other streams hear only of what has finished.
-                stream.call(int).gather()
         assert [ref.get(min(members)) for ref, members in sums] == [len(members) for _, members in sums]
         assert 0 < len(sums) < list(kinds.values()).count("CollectiveRefused")
         for ref in model.unseen:

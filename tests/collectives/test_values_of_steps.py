@@ -63,14 +63,16 @@ def test_a_skipped_recv_leaves_its_value_to_no_later_step(pair):
     assert ask(pair, 2) == REFUSED
 
 
-@pytest.mark.parametrize("first", ["the step's", "the other's"])
-def test_a_step_and_another_threads_plain_stages_do_not_swap_values(first):
-    with failing_session(2) as session, ThreadPoolExecutor(1) as other, session.step():
-        callers = [lambda *call: call[0](*call[1:]), lambda *call: other.submit(*call).result()]
-        callers = callers if first == "the step's" else callers[::-1]
-        for number, caller in enumerate(callers):
-            caller(session.on(0).send, send, number)
-        assert [outcome(each(session.on(1).call, receive)) for each in callers[::-1]] == [REFUSED] * 2
+@pytest.mark.parametrize("first", ["the step's", "the bare one"])
+def test_a_step_and_bare_stages_do_not_swap_values(first):
+    with failing_session(2) as session:
+        if first == "the bare one":
+            session.on(0).send(oarlock.send, 0, 1, tag=1)
+        with session.step():
+            session.on(0).send(oarlock.send, 1, 1, tag=1)
+            crossed = session.on(1).call(oarlock.recv, 0, tag=1) if first == "the bare one" else None
+        late = session.on(1).call(oarlock.recv, 0, tag=1)
+        assert outcome(late) == outcome(crossed or late) == REFUSED
 
 
 def test_a_call_that_brings_a_class_keeps_its_step_when_it_has_had_to_wait(gate):
@@ -136,12 +138,16 @@ def test_a_broken_step_is_a_failure_at_once_even_for_a_caller_that_never_opened_
             session.on(0).send(send, 1)
             raise TimeoutError
 
+    def tagged(tag):
+        return [outcome(session.on(rank).call(stage, f"{'sr'[rank]}{tag}")) for rank in range(2)]
+
     def serve():
-        for _ in range(3):
-            assert list(map(outcome, stages(session, 0))) == [None, 0]
+        for tag in 1, 3, 5:
+            assert tagged(tag) == [None, tag]
             other.submit(break_off).result()
-            assert list(map(outcome, stages(session, 2))) == [REFUSED] * 2
+            assert tagged(tag + 1) == [REFUSED] * 2
             contextvars.Context().run(session.recover)
+            see_errors(session)
 
     with failing_session(2) as session, ThreadPoolExecutor(1) as other:
         contextvars.Context().run(serve)
@@ -179,7 +185,7 @@ def test_a_step_that_is_cancelled_while_its_first_call_waits_refuses_nothing(pai
     assert ask(pair, 2) == 2
 
 
-def test_recover_is_refused_between_a_stage_that_ignored_its_refused_send_and_the_next():
+def test_a_recover_after_a_stage_that_ignored_its_refused_send_gives_the_next_no_other_value():
     def ignoring():
         with contextlib.suppress(oarlock.MessageRefused):
             send(1)
@@ -187,8 +193,10 @@ def test_recover_is_refused_between_a_stage_that_ignored_its_refused_send_and_th
     with failing_session(2) as session, ThreadPoolExecutor(1) as other:
         assert outcome(session.on(0).call(stage, "s0!")) == "ValueError"
         other.submit(session.on(0).send, ignoring).result()
-        with pytest.raises(oarlock.Refused, match="between steps"):
-            session.recover()
+        session.recover()
+        rest = other.submit(session.on(1).call, receive).result()
+        session.on(0).send(send, 2)
+        assert outcome(rest) == REFUSED
 
 
 def collect(path, length):
@@ -243,9 +251,10 @@ def test_what_a_failed_commands_thread_was_sending_arrives_whole(layout, is_pick
     with failing_session(2, layout) as session:
         assert ask(session, 0) == 0
         state = session.on(0).call(types.SimpleNamespace)
-        assert outcome(session.on(0).call(fail_while_sending, state)) == "ValueError"
-        session.on(0).call(lambda state: state.array.fill(2), state).get()
-        assert session.on(1).call(lambda: int(np.max(oarlock.recv(0)))).get() == 1
+        with session.step():
+            assert outcome(session.on(0).call(fail_while_sending, state)) == "ValueError"
+            session.on(0).call(lambda state: state.array.fill(2), state).get()
+            assert session.on(1).call(lambda: int(np.max(oarlock.recv(0)))).get() == 1
 
 
 def test_a_recv_that_outlives_its_command_keeps_its_place_behind_another_scopes_value():
@@ -255,24 +264,16 @@ def test_a_recv_that_outlives_its_command_keeps_its_place_behind_another_scopes_
 
     with oarlock.Session(2) as session:
         assert ask(session, 0) == 0
-        state = session.on(1).call(types.SimpleNamespace)
-        session.on(1).call(leave_waiting, state, receive).get()
-        later = session.on(1).call(types.SimpleNamespace)
-        session.on(1).call(leave_waiting, later, receive).get()
-        session.on(0).send(send_three)
-        got = session.on(1).call(
-            lambda *both: [each.thread.join() or each.got for each in both], state, later
-        )
-        assert got.get() == [1, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says which recv a value is for")
-def test_a_send_that_is_skipped_outside_any_step_shifts_nothing():
-    with failing_session(2) as session:
-        _, skipped = stages(session, None)
-        session.on(0).send(send, 2)
-        got = outcome(skipped)
-    assert got == REFUSED
+        with session.step():
+            state = session.on(1).call(types.SimpleNamespace)
+            session.on(1).call(leave_waiting, state, receive).get()
+            later = session.on(1).call(types.SimpleNamespace)
+            session.on(1).call(leave_waiting, later, receive).get()
+            session.on(0).send(send_three)
+            got = session.on(1).call(
+                lambda *both: [each.thread.join() or each.got for each in both], state, later
+            )
+            assert got.get() == [1, 2]
 
 
 def test_a_tasks_own_step_goes_on_after_the_one_that_started_it(pair):

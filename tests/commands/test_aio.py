@@ -28,7 +28,8 @@ def test_every_call_has_a_coroutine(session):
             max, await stream.aio.put(0), await stream.aio.call(oarlock.rank)
         )
         assert await some.aio.gather() == [1, 2]
-        await stream.aio.send(work.fail_on, [2])
+        async with stream.aio.step():
+            await stream.aio.send(work.fail_on, [2])
         with pytest.raises(oarlock.CommandError, match="planned"):
             await stream.aio.sync()
         await session.aio.sync()

@@ -114,8 +114,9 @@ def test_a_failed_stages_task_shifts_no_pipeline(fail):
         first, state = session.on(0), session.call(new_state)
         assert first.call(lambda s: fail(later(s, oarlock.send, "bad", 1)), state).fetch().exception()
         session.recover()
-        first.call(stage, state).get()
-        assert session.on(1).call(oarlock.recv, 0).get() == "good"
+        with session.step():
+            first.call(stage, state).get()
+            assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
 
 def test_a_failed_stages_thread_shifts_no_pipeline():
@@ -134,8 +135,9 @@ def test_a_failed_stages_thread_shifts_no_pipeline():
         first, state = session.on(0), session.call(types.SimpleNamespace)
         assert first.call(fail, state).fetch().exception()
         session.recover()
-        first.call(stage, state).get()
-        assert session.on(1).call(oarlock.recv, 0).get() == "good"
+        with session.step():
+            first.call(stage, state).get()
+            assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
 
 def test_a_lasting_sender_may_come_from_a_stage_that_failed():
@@ -153,8 +155,9 @@ def test_a_lasting_sender_may_come_from_a_stage_that_failed():
         first, state = session.on(0), session.call(types.SimpleNamespace)
         assert first.call(fail, state).fetch().exception()
         session.recover()
-        first.call(stage, state).get()
-        assert session.on(1).call(oarlock.recv, 0).get() == "good"
+        with session.step():
+            first.call(stage, state).get()
+            assert session.on(1).call(oarlock.recv, 0).get() == "good"
 
 
 def test_a_failed_commands_task_may_finish_its_other_work(tmp_path):

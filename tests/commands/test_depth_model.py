@@ -52,7 +52,7 @@ class Driver:
         self.is_updating = bool(seed % 3)
         """Then its blocks are like an update's, which outlive a command that lacks its input."""
 
-    def issue(self, index, unit, may_expire=False, sleep_s=0):
+    def issue(self, index, unit, may_expire=False, sleep_s=0, is_bare=False):
         pick = self.random
         ranks = sorted(pick.sample(range(WORKERS), pick.choice([1, 2, WORKERS, WORKERS])))
         if self.epoch % 2:  # A block that failed on only some workers would end the generation.
@@ -60,6 +60,8 @@ class Driver:
         usable = [each for each in self.commands[-6:] if each.ref and set(ranks) <= set(each.ranks)]
         if self.epoch % 2 and not self.is_updating:
             usable = [each for each in usable if each.epoch % 2]
+        if is_bare and len(ranks) < WORKERS:  # So would such a call, for want of a withdrawn result.
+            usable = [each for each in usable if each.epoch % 2 and not each.inputs]
         inputs = pick.sample(usable, min(len(usable), pick.choice([0, 0, 0, 1, 2])))
         command = Command((self.seed, len(self.commands)), index, ranks, inputs, unit, self.epoch, may_expire)
         target, arguments = self.streams[index].on(ranks), [each.ref for each in inputs]
@@ -97,7 +99,7 @@ class Driver:
                         self.issue(pick.randrange(len(self.streams)), [])
                     self.epoch += 1
                 else:
-                    self.issue(index, unit, may_expire, pick.choice([0, 0.003]))
+                    self.issue(index, unit, may_expire, pick.choice([0, 0.003]), is_bare=True)
             if pick.random() < 0.3 and (victim := pick.choice(self.commands[-8:])).future:
                 victim.is_cancelled |= victim.future.cancel()
             if pick.random() < 0.1 and self.commands[-1].future:

@@ -13,6 +13,7 @@ from oarlock._controller.commands import failures, steps
 from oarlock._controller.transfer.push import Pusher
 from tests.collectives.test_unseen_errors import refused
 from tests.support.processes import until
+from tests.support.steps import InSteps
 from tests.support.work import Gate, block_forever, fail_on
 
 
@@ -40,7 +41,7 @@ def test_commands_that_fail_for_want_of_a_withdrawn_result_refuse_no_sum(gate):
         withdrawn = stream.call(int)
         assert withdrawn.fetch().cancel()
         gate.open()
-        session.on(0).send(id, session.on(0).call(id, withdrawn))
+        session.send(id, withdrawn)
         assert session.call(add_up).get() == 2
         with pytest.raises(oarlock.CommandError, match="was withdrawn"):
             session.sync()
@@ -58,7 +59,7 @@ def test_a_broken_step_gives_up_its_room_though_another_threads_command_waits():
     with oarlock.Session(2, depth=1) as session:
         with pytest.raises(KeyError), ThreadPoolExecutor(1) as pool, session.step():
             received = session.on(1).call(oarlock.recv, 0).fetch()
-            other = pool.submit(session.call, abs, -1).result()
+            other = pool.submit(session.put, 1).result()
             raise KeyError
         session.recover()
         assert isinstance(received.exception().exception, oarlock.MessageRefused) and other.get() == 1
@@ -200,7 +201,7 @@ def test_withdrawn_commands_bring_the_attributes_of_functions_that_a_class_holds
         session.send(gate.wait)
         session.send(int)  # It waits, and so does all that follows.
         for function in functions:
-            assert session.on(ranks).call(function).fetch().cancel()
+            assert InSteps(session).on(ranks).call(function).fetch().cancel()
         gate.open()
         assert session.call(lambda model: model.take(), model).gather(60) == [("the controller's",) * 2] * 2
 
@@ -273,7 +274,7 @@ def test_a_call_that_was_captured_before_the_first_depth_brings_its_variables(ga
         captured = session._queue.capture(session._ranks, id, (Model,), {})  # As a waiting `aio` call is.
         (stream := session.stream(depth=1)).on(0).send(gate.wait)
         with session.step():
-            needy = session.on(0).call(id, waiting := stream.on(0).call(int))
+            needy = session.on(0).call(id, waiting := InSteps(stream).on(0).call(int))
             session.send(captured)
         assert waiting.fetch().cancel()
         gate.open()

@@ -10,6 +10,7 @@ import pytest
 
 import oarlock
 from oarlock._controller.commands import sequencer
+from tests.support.steps import InSteps
 from tests.support.work import Log
 
 NATIVE_SOURCE = Path(__file__).parents[2] / "src/oarlock/native/issuing.c"
@@ -26,8 +27,7 @@ def waiting(local, gate):
 
 def warm(session):
     """Returns a log. Only a function that has been called before is issued natively."""
-    session.on(0).send(oarlock.send, "warm", 1)
-    session.send(Log.add, log := session.call(Log), session.on(1).call(oarlock.recv, 0).get())
+    session.send(Log.add, log := session.call(Log), "warm")
     return log
 
 
@@ -76,14 +76,11 @@ def test_the_rest_of_a_withdrawn_step_does_not_run_on_a_stream_with_no_depth(loc
     assert local.call(Log.read, log).gather() == [["warm"]] * 4
 
 
-def test_no_call_passes_the_refusal_that_follows_a_stage_withdrawn_at_its_call(local, waiting):
+def test_no_call_gets_the_value_that_follows_a_stage_withdrawn_at_its_call(local, waiting):
     assert waiting.fetch().cancel()
-    _log = warm(local)  # The call that freed it would not be issued natively.
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(local._queue.gate.admission, "_wake_all", bool)  # As if the line's thread were late.
-        withdrawn = local.on(0).call(oarlock.send, waiting, 1)
-        later = local.on(1).call(oarlock.recv, 0), local.on(0).call(oarlock.send, "another request's", 1)
+    withdrawn = InSteps(local).on(0).call(oarlock.send, waiting, 1)
+    later = InSteps(local).on(1).call(oarlock.recv, 0)
+    local.on(0).send(oarlock.send, "another request's", 1)
     assert withdrawn.command == 0
-    for ref in later:
-        with pytest.raises(oarlock.CommandError, match="MessageRefused"):
-            ref.get()
+    with pytest.raises(oarlock.CommandError, match="MessageRefused"):
+        later.get()

@@ -11,6 +11,7 @@ import oarlock
 from tests.support.processes import part_of, until
 from tests.support.proxy import Proxy
 from tests.support.sessions import TRANSPORTS, fleet_of
+from tests.support.steps import InSteps
 from tests.support.work import fail_on
 
 
@@ -95,7 +96,7 @@ def test_an_error_that_came_through_another_stream_is_not_raised_again(gate, tmp
         logits = later.call(np.ones, 50_000)
         later.send(gate.wait)
         fetches = [logits.fetch(rank) for rank in range(4)]
-        used = session.call(abs, later.call(fail_on, [3])).fetch()
+        used = InSteps(session).call(abs, InSteps(later).call(fail_on, [3])).fetch()
         session.send(leave_mark, tmp_path)
         session.stream().call(int).get()
         relay.pause()

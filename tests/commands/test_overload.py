@@ -14,6 +14,7 @@ import oarlock
 from tests.commands.test_place_in_the_order import held_up, scaler
 from tests.support import sessions as rig
 from tests.support.processes import until
+from tests.support.steps import InSteps
 from tests.support.work import Gate, block_forever, hold_the_gil
 
 STALL_S = 2
@@ -72,7 +73,7 @@ def test_a_hang_is_reported_while_steps_are_withdrawn_with_their_inputs_for_each
         with rig.raises_within(rig.PROMISE_S, oarlock.WorkerStuck):
             while True:
                 with session.deadline(0.1):
-                    parts = [session.on(rank).call(int) for rank in range(2)]
+                    parts = [InSteps(session).on(rank).call(int) for rank in range(2)]
                 with online.step():
                     _ = [online.on(rank).call(oarlock.allreduce, part) for rank, part in enumerate(parts)]
                 time.sleep(0.3)
@@ -108,7 +109,7 @@ def test_a_command_that_waits_for_a_result_may_come_between_a_steps_stages(gate)
         prefilled = session.call(int)
         with decode.step():
             decode.on(0).send(send_much)
-            pool.submit(decode.on(2).send, str, prefilled).result()
+            pool.submit(decode.on(2).put, [prefilled]).result()
             last = decode.on(1).call(receive)
         time.sleep(2 * STALL_S + 1)
         gate.open()
@@ -268,7 +269,7 @@ def test_aio_calls_keep_to_the_lines_limit_while_a_step_is_open(gate):
 
         async def other():
             await between.wait()
-            await session.aio.send(len, PUSHED)
+            await session.aio.put(PUSHED)
 
         others = [asyncio.create_task(other()) for _ in range(12)]
         async with session.step():

@@ -50,15 +50,6 @@ def test_a_stage_is_not_stuck_behind_a_save_that_waits_for_declared_work():
         assert answer.get() == 1 << 21 and saved.result()
 
 
-def test_a_save_between_plain_stages_lets_no_other_thread_discard_their_value():
-    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as other:
-        bulk, value = session.stream(), session.put(1)
-        session.recover()
-        session.on(0).call(oarlock.send, "first", 1).get()
-        bulk.save(value).result()
-        assert isinstance(other.submit(session.recover).exception(), oarlock.Refused)
-
-
 def test_a_save_does_not_wait_for_a_step_that_waits_for_the_savers(monkeypatch):
     def request():
         with session.step(), bulk.step():

@@ -14,7 +14,7 @@ from tests.collectives.test_revoked_messages import REFUSED, assert_recovers, fa
 from tests.commands.test_interrupt_sweeps import sweep
 from tests.support.fleet import state_of
 from tests.support.processes import until
-from tests.support.steps import InSteps, see_errors
+from tests.support.steps import InSteps
 
 STAGES = 3
 
@@ -59,7 +59,7 @@ def test_threads_serve_on_through_bad_requests_and_clients_that_leave(layout):
                     break
 
     with failing_session(STAGES, layout) as session, ThreadPoolExecutor(6) as pool:
-        assert [session.on(rank).call(part, "warm-up") for rank in range(STAGES)][-1].get() == "warm-up"
+        assert session.call(part, "warm-up").get(STAGES - 1) == "warm-up"
         clients = [pool.submit(serve, client) for client in range(6)]
         while not all(each.done() for each in clients):
             session.on(0).call(oarlock.rank).get()  # A health check, outside any step.
@@ -182,68 +182,20 @@ def test_recover_waits_for_an_open_step():
         assert (recovered.result(), outcome(answer.result())) == (None, 1)
 
 
-@pytest.mark.parametrize(
-    ("first", "second", "value"), [("s1", "r1", 1), ("s1!", "r1", REFUSED), ("r1", "r1", REFUSED)]
-)
-def test_recover_refuses_while_another_threads_step_may_be_half_issued(first, second, value):
-    def issue(word):
-        return session.on("sr".index(word[0])).call(stage, word)
-
-    with failing_session(2) as session, ThreadPoolExecutor(1) as other:
-        other.submit(issue, first).result()
-        with pytest.raises(oarlock.Refused, match=r"stream\.step\(\)"):
-            session.recover()
-        assert outcome(other.submit(issue, second).result()) == value
-        other.submit(session.recover).result()
-        assert_recovers(session)
-
-
-@pytest.mark.parametrize(("tasks", "commands"), [(0, 0), (3000, 0), (0, 5000)])
-def test_nor_is_another_tasks_step_forgotten_however_much_follows_it(tasks, commands):
-    async def begin():
-        await session.aio.on(0).send(stage, "s1")
-        for _ in range(commands):
-            await session.aio.send(int)
-
-    async def run():
-        await asyncio.create_task(begin())
-        for _ in range(tasks):
-            await asyncio.create_task(session.aio.send(int))
-        await asyncio.create_task(recover())
-
-    async def recover():
-        await session.aio.recover()
-
-    with failing_session(2) as session:
-        asyncio.run(run())
-        rest = session.on(1).call(stage, "r1")
-        with session.step():
-            session.on(0).send(stage, "s2")
-        assert outcome(rest) == REFUSED
-
-
-def on_a_new_thread(function, *args):
-    with ThreadPoolExecutor(1) as pool:
-        return pool.submit(function, *args).result()
+def untagged(session, word):
+    """Nothing says which request it belongs to."""
+    call = (oarlock.recv, 0) if word[0] == "r" else (oarlock.send, int(word[1]), 1)
+    return session.on("sr".index(word[0])).call(*((int, word) if "!" in word else call))
 
 
 @pytest.mark.parametrize(("first", "rest"), [("s1", "r1"), ("s1!", "r1"), ("r1", "s1"), ("r1!", "s1")])
-def test_a_caller_that_has_ended_bars_no_recovery_and_the_rest_of_its_step_shifts_nothing(first, rest):
-    def issue(*words):
-        return [session.on("sr".index(word[0])).call(stage, word) for word in words][-1]
-
-    def step(*words):
-        with session.step():
-            return issue(*words)
-
-    with failing_session(2) as session:
-        on_a_new_thread(issue, first)
+def test_recover_between_another_threads_bare_stages_shifts_nothing(first, rest):
+    with failing_session(2) as session, ThreadPoolExecutor(1) as other:
+        other.submit(untagged, session, first).result()
         assert_recovers(session)
-        assert outcome(on_a_new_thread(step, "s2", "r2")) == 2
-        assert outcome(on_a_new_thread(issue, rest)) == REFUSED
-        session.recover()
-        see_errors(session)
-        assert outcome(on_a_new_thread(InSteps(session).call, stage, "b3"), 1) == 3
+        left = other.submit(untagged, session, rest).result()
+        later = untagged(session, "s2" if rest == "r1" else "r2")
+        assert outcome(left if rest == "r1" else later) == REFUSED
         assert_recovers(session)
 
 
@@ -298,13 +250,13 @@ def test_an_exclusive_block_never_comes_between_a_steps_stages(in_a_task):
 def test_a_sessions_recover_covers_failed_streams_and_leaves_sound_ones_alone(gate):
     with failing_session(2) as session:
         failed, sound = session.stream(), session.stream()
-        assert outcome(failed.on(0).call(stage, "s0!")) == "ValueError"
+        assert outcome(InSteps(failed).on(0).call(stage, "s0!")) == "ValueError"
         sound.on(0).send(stage, "s1")
         sound.send(gate.wait)
         session.recover()
         gate.open()
         failed.on(0).send(stage, "s2")
-        assert [outcome(each.on(1).call(oarlock.recv, 0)) for each in (sound, failed)] == [1, 2]
+        assert [outcome(sound.on(1).call(stage, "r1")), outcome(failed.on(1).call(stage, "r2"))] == [1, 2]
 
 
 def test_what_would_wait_for_ever_for_a_step_raises(tmp_path):

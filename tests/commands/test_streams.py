@@ -17,6 +17,7 @@ from tests.support import sessions as rig
 from tests.support import work
 from tests.support.processes import Process, until
 from tests.support.sessions import MB
+from tests.support.steps import InSteps
 from tests.support.work import Log, Tracked
 
 
@@ -117,7 +118,7 @@ def test_a_result_is_kept_until_every_stream_has_used_it_and_then_freed(session,
 
 def test_a_failure_spreads_across_streams_and_ranks(session, gate):
     first, second = session.stream(), session.stream()
-    root = first.call(lambda: (gate.wait([3]), work.fail_on([3]))[1])
+    root = InSteps(first).call(lambda: (gate.wait([3]), work.fail_on([3]))[1])
     future = session.on(0).call(abs, second.on([0, 1]).call(abs, root)).fetch()
     time.sleep(0.2)
     assert not future.done()
@@ -128,14 +129,14 @@ def test_a_failure_spreads_across_streams_and_ranks(session, gate):
 
 def test_a_stream_syncs_its_own_errors_and_the_session_all(local):
     first, second = local.stream(), local.stream()
-    first.send(work.fail_on, [1], "first")
-    second.send(work.fail_on, [1], "second")
+    InSteps(first).send(work.fail_on, [1], "first")
+    InSteps(second).send(work.fail_on, [1], "second")
     with pytest.raises(CommandError, match="second"):
         second.sync()
     second.sync()
     with pytest.raises(CommandError, match="first"):
         local.sync()
-    second.send(abs, first.call(work.fail_on, [1], "an input"))
+    InSteps(second).send(abs, InSteps(first).call(work.fail_on, [1], "an input"))
     with pytest.raises(CommandError, match="an input"):
         second.sync()
 

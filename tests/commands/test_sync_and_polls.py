@@ -20,6 +20,7 @@ from oarlock._controller.commands.failures import KEPT_ERRORS
 from oarlock._protocol.health import LONG_BACKLOG
 from tests.support import work
 from tests.support.processes import until
+from tests.support.steps import InSteps
 from tests.support.work import Log
 
 
@@ -55,9 +56,9 @@ def aged(session):
 def test_sync_raises_an_error_however_many_came_before_it(local, errors):
     noisy, quiet = local.stream(), local.stream()
     for _ in range(3 * KEPT_ERRORS):
-        noisy.on(0).send(int, "noise")
+        InSteps(noisy).on(0).send(int, "noise")
     aged(noisy)
-    quiet.send(work.fail_on, [1])
+    InSteps(quiet).send(work.fail_on, [1])
     with pytest.raises(CommandError, match="planned failure"):
         quiet.sync()
     quiet.sync()

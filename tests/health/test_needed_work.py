@@ -20,7 +20,7 @@ from tests.support.proxy import proxied_session
 
 @pytest.mark.long
 def test_a_rank_that_others_wait_for_may_get_its_command_slowly():
-    with proxied_session(stall_timeout_s=2) as (session, proxy):
+    with proxied_session(stall_timeout_s=2) as (session, proxy), session.step():
         rig.works(session)
         size = session.on(0).call(lambda: len(oarlock.recv(2))).fetch()
         proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
@@ -40,7 +40,7 @@ def test_another_ranks_slow_command_hides_no_recv_that_will_never_be_answered():
 
 @pytest.mark.long
 def test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog():
-    with oarlock.Session(4, command_timeout_s=LIMIT_S) as session:
+    with oarlock.Session(4, command_timeout_s=LIMIT_S) as session, session.step():
         queue_steps(session.on(0), LONG_S)
         results = [session.on(rank).call(pass_on) for rank in (3, 2, 1, 0)]
         assert results[0].get() == "value"

@@ -46,12 +46,12 @@ def test_traffic_for_a_third_rank_may_come_between_a_recv_and_its_send(delay):
 def test_the_senders_own_fetches_hide_no_recv_that_will_never_be_answered():
     with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(2) as session:
         own = session.on(0).call(int)
-        session.on(1).send(oarlock.recv, 0)
+        session.on(1).send(oarlock.recv, 0, tag=1)
         expiry_s = time.monotonic() + rig.PROMISE_S
         while time.monotonic() < expiry_s:
             own.get()
             time.sleep(0.05)
-        session.on(0).send(oarlock.send, "too late", 1)
+        session.on(0).send(oarlock.send, "too late", 1, tag=1)
     assert isinstance(session.ending, oarlock.WorkerStuck)
 
 

@@ -45,7 +45,7 @@ def send_slowly():
 
 @pytest.mark.parametrize("work", ["commands", "fetches", "thread"])
 def test_a_ranks_own_work_among_them_is_progress(work):
-    with oarlock.Session(3, stall_timeout_s=4) as session:
+    with oarlock.Session(3, stall_timeout_s=4) as session, session.step():
         own = session.on(0).call(int)
         answer = session.on(1).call(oarlock.recv, 0).fetch()
         if work == "thread":
@@ -66,7 +66,7 @@ def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead):
     def nap(index, _):
         time.sleep(0.5 * (index < 18))
 
-    with oarlock.Session(3, stall_timeout_s=4) as session:
+    with oarlock.Session(3, stall_timeout_s=4) as session, session.step():
         for index in range(ahead + 16):
             if index == ahead:
                 answer = session.on(1).call(oarlock.recv, 0).fetch()
@@ -80,11 +80,11 @@ def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead):
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="while pushes outrun a rank, a send may wait")
 def test_commands_that_keep_the_queue_full_hide_no_recv_that_will_never_be_answered():
     with contextlib.suppress(oarlock.SessionEnded), oarlock.Session(3, stall_timeout_s=4) as session:
-        session.on(1).send(oarlock.recv, 0)
+        session.on(1).send(oarlock.recv, 0, tag=1)
         expiry_s = time.monotonic() + PROMISE_S
         while not session.ending and time.monotonic() < expiry_s:
             session.on(2).send(lambda _: time.sleep(0.1), bytes(32 << 20))
-        session.on(0).send(oarlock.send, "too late", 1)
+        session.on(0).send(oarlock.send, "too late", 1, tag=1)
     assert isinstance(session.ending, oarlock.WorkerStuck)
 
 
@@ -95,7 +95,11 @@ def nap_in_busy(seconds, _):
 
 @pytest.mark.parametrize("is_answered", [True, False])
 def test_a_send_may_wait_for_room_behind_a_busy_rank_and_no_longer(is_answered):
-    with contextlib.suppress(oarlock.WorkerStuck), oarlock.Session(3, stall_timeout_s=4) as session:
+    with (
+        contextlib.suppress(oarlock.WorkerStuck),
+        oarlock.Session(3, stall_timeout_s=4) as session,
+        session.step(),
+    ):
         answer = session.on(1).call(oarlock.recv, 0).fetch()
         for seconds in (7, 0, 0):
             session.on(2).send(nap_in_busy, seconds, bytes(40 << 20))

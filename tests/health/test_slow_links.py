@@ -127,10 +127,10 @@ def test_a_rank_whose_next_command_awaits_a_push_is_not_stuck(push):
     """Rank 1 is not behind the slow link, but its command also waits for rank 2's copy."""
     with proxied_session(stall_timeout_s=3) as (session, proxy):
         stream = session.stream()
-        answer = stream.on(0).call(lambda: [oarlock.recv(rank) for rank in (1, 2)])
+        answer = stream.on(0).call(lambda: [oarlock.recv(rank, tag=1) for rank in (1, 2)])
         proxy.crawl(6, bytes_per_s=400_000)
         PUSHES[push](stream.on([2, 1]), np.ones(4 * rig.MB, np.uint8))
-        stream.on([1, 2]).send(oarlock.send, "here", 0)
+        stream.on([1, 2]).send(oarlock.send, "here", 0, tag=1)
         assert answer.get() == ["here"] * 2
 
 

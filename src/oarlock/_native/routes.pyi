@@ -21,6 +21,7 @@ class Route:
         locks: tuple[Lock, ...],
         array_type: type,
         helper: Callable[..., Any],
+        highest_tag: Bytes = ...,
         /,
     ) -> None:
         """`count` has the messages so far. `helper` gives a sender's standing, or a receiver's new array.

@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import math
 import time
+from collections.abc import Callable
 from contextvars import ContextVar
-
-from oarlock._compat.tasks import calling_task
+from typing import Any
 
 may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
 
@@ -17,6 +17,10 @@ class WouldBlock(Exception):
 
 class MustJoinLine(Exception):
     """A call was not issued, because its stream has a line that it cannot be sure to pass."""
+
+
+class MidStep(Exception):
+    """A bare call was not issued, because it would have come between a step's calls."""
 
 
 class TooLate(Exception):
@@ -30,9 +34,11 @@ class Ticket:
     has_waited = False
     """For anything but its thread."""
     expiry_s = math.inf
+    let_pass: Callable[[Any], object] = bool
+    """Makes the calls of those steps that wait behind it."""
 
     def __init__(self) -> None:
-        self.task, self.called_s = calling_task(), time.monotonic()
+        self.called_s = time.monotonic()
 
     def check(self) -> None:
         if self.is_cancelled:
