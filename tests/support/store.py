@@ -28,7 +28,8 @@ def end(hello):
 
 loop, listener = Loop(), socket.socket(fileno=int(sys.argv[1]))
 limits = Limits(**json.loads(sys.argv[4]))
-server = StoreServer(loop, listener, sys.argv[2].encode(), sys.argv[3], {"end": end}, limits)
+server = StoreServer(loop, sys.argv[3], limits)
+server.listen(listener, sys.argv[2].encode(), {"end": end})
 loop.on_readable(0, loop.stop)
 loop.run()
 """

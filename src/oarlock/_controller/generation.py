@@ -1,6 +1,6 @@
 """The controller's side of one generation: starts it, watches it, and records its one ending.
 
-A thread runs the loop that reads every link. It never runs user code, and never blocks.
+A thread runs the loop that reads every link. It never runs user code, and blocks only to fence the store.
 """
 
 from __future__ import annotations
@@ -279,6 +279,7 @@ class Generation:
         with self.results.lock:
             if self.cause:
                 return
+            self.health.fence_store()
             self.ended_at, self.cause = time.monotonic(), cause
             self.results.end(cause)
         self.soon(lambda: self.health.end(cause))

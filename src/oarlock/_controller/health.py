@@ -26,11 +26,11 @@ from oarlock._os.threads import start_thread
 from oarlock._protocol.health import FROM_MONITOR, ControllerReport, Ended, Fault, FullQueue, Lease, Push
 from oarlock._protocol.pace import Pace
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.timing import PING_S, now_ns, now_s
+from oarlock._protocol.timing import GRANT_S, PING_S, now_ns, now_s
 from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, ResourceExhausted
 
-_REPORTS, _SENT_NS = range(2)
+_REPORTS, _SENT_NS, _GRANTED_NS = range(3)
 """The words that the heartbeat's thread shares."""
 
 
@@ -125,7 +125,7 @@ class ControllerHealth:
         self._holder = LeaseHolder(spec, now_s())
         self._monitor: Connection | None = None
         self._heartbeat: tuple[socket.socket, threading.Thread] | None = None
-        self._words = memoryview(bytearray(16)).cast("q")
+        self._words = memoryview(bytearray(24)).cast("q")
         self._clock = clock_of(self._words, _REPORTS)
         """Reports stand for heartbeats here. The monitor itself excuses a GIL that holds those up."""
         self._expectations: set[Expectation] = set()
@@ -215,12 +215,17 @@ class ControllerHealth:
         if self._monitor:
             self._monitor.post(pack(Ended(cause)))
         self._holder.end(cause)
+
+    def fence_store(self) -> None:
+        """For any thread. Returns once the store can answer no new request, which takes up to `GRANT_S`."""
         self._stop_heartbeat()
+        if self._leases_end_at == float("inf"):  # Otherwise the store has given the verdict itself.
+            time.sleep(max(self._words[_GRANTED_NS] / 1e9 + GRANT_S - now_s(), 0))
 
     def _stop_heartbeat(self) -> None:
-        if self._heartbeat:
+        if heartbeat := self._heartbeat:
             with contextlib.suppress(OSError):
-                self._heartbeat[0].shutdown(socket.SHUT_RDWR)
+                heartbeat[0].shutdown(socket.SHUT_RDWR)
 
     def _hear_monitor(self, frames: list[Frame]) -> None:
         leases = 0

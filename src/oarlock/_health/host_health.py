@@ -1,27 +1,28 @@
 """A relay's part in failure detection: it reports the status table, and writes the host's lease into it.
 
-Once connected it never blocks, so reports go out whatever the workers are doing.
+Until the end it never blocks once connected, so reports go out whatever the workers are doing.
 """
 
 from __future__ import annotations
 
+import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from oarlock._health import causes
 from oarlock._health.lease import LeaseHolder
-from oarlock._health.status_table import FED_NS, REPLIES_OWED_NS, StatusTable
+from oarlock._health.status_table import FED_NS, IS_ENDING, REPLIES_OWED_NS, StatusTable
 from oarlock._io.byte_stream import SLICE_S, ByteStream, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Hello, dial
 from oarlock._io.loop import Connection, Loop
-from oarlock._protocol.health import FROM_MONITOR, TO_RELAY, Ended, Failure, Fault, HostReport, Stack
+from oarlock._protocol.health import FROM_MONITOR, TO_RELAY, Ended, Failure, Fault, Grant, HostReport, Stack
 from oarlock._protocol.pace import HostPace
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.timing import PING_S, STORE_SILENCE_S, now_ns, now_s
+from oarlock._protocol.timing import GRANT_S, PING_S, STORE_SILENCE_S, now_ns, now_s
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded, WorkerLost, clip
 
 _MAX_FAILURES = 256
@@ -53,7 +54,7 @@ class HostHealth:
         self._monitor: Connection | None = None
         self._failures: list[Failure] = []
         self._agent_beat_ns, self._alert_until = now_ns(), 0.0
-        self._started = False
+        self._started, self._granted_until = False, 0.0
         self.cause: Cause | None = None
         self.pace = HostPace()
         """The relay's latest sample."""
@@ -114,11 +115,12 @@ class HostHealth:
     def end(self, cause: Cause) -> None:
         if not self.cause:
             self._tell(Ended(cause))
+            time.sleep(max(self._granted_until - now_s(), 0))
             self.cause = cause
             self._table.end(cause)
             self._on_end(cause)
 
-    def _tell(self, message: HostReport | Fault | Ended | Stack) -> None:
+    def _tell(self, message: HostReport | Fault | Ended | Stack | Grant) -> None:
         if self._monitor and not self.cause:
             self._monitor.post(pack(message))
 
@@ -171,9 +173,14 @@ class HostHealth:
     def _hear_monitor(self, frames: list[Frame]) -> None:
         for frame in frames:
             if isinstance(message := unpack(frame[3], FROM_MONITOR), Ended):
+                self._granted_until = 0
                 return self.end(message.cause)
             if isinstance(message, Stack):
                 self._send_stack(message)
+            elif isinstance(message, Grant):
+                self._granted_until = now_s() + GRANT_S
+                if not self._table.head[IS_ENDING]:
+                    self._tell(message)
             else:
                 self._holder.renew(message, now_s())
         self._table.renew(self._holder.lease)

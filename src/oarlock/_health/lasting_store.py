@@ -1,7 +1,7 @@
-"""Keeps the store open after a close, for the runtime's own work that a worker's exit waits for.
+"""A second store that outlasts a close, for the runtime's own work that a worker's exit waits for.
 
-Such work holds a connection of its own, on which it shows life. A close ends the store only once all holders
-are done, or one is lost. A fault ends it at once, and every other client of the session ends with its lease.
+It is in the store's process, and has keys of its own. Such work holds a connection, on which it shows life.
+A close ends this store only once all holders are done, or one is lost. A fault ends it at once.
 """
 
 from __future__ import annotations
@@ -17,7 +17,7 @@ from oarlock._io.handshake import Hello, dial, dial_nearby
 from oarlock._io.loop import Connection, Loop
 from oarlock._io.repeater import repeating
 from oarlock._protocol.timing import KILL_AFTER_S, LINK_SILENCE_S, PING_S, SILENCE_S, RunningClock, now_s
-from oarlock._store.protocol import nearby_name
+from oarlock._store.protocol import LASTING_ROUTE, nearby_name
 from oarlock.errors import ChannelError, SessionClosed
 
 ROUTE = "hold"
@@ -25,7 +25,9 @@ _ALIVE, _DONE = range(2)
 
 
 class LastingStore(WorkerStore):
-    """A second client of `store`, for threads that run no commands. Creating it blocks. It must be closed."""
+    """For threads that run no commands. Creating it blocks. It must be closed."""
+
+    _route = LASTING_ROUTE
 
     def __init__(self, store: WorkerStore) -> None:
         super().__init__(store._health, store._secret)

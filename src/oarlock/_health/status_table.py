@@ -39,6 +39,8 @@ CORES, SPIN_PRICE = 8, 9
 """How many cores the host may use now. Unless the price is zero, a worker spins for one part in so many."""
 IS_STOLEN = 10
 """Whether a hypervisor has lately kept the host's cores waiting."""
+IS_ENDING = 11
+"""Whether a worker has given up by itself, so that the relay must grant the store no lease."""
 FED_NS = 16
 """And a word for each further stream: when the relay last passed on bytes of its commands."""
 

@@ -11,6 +11,7 @@ from oarlock._health.member_status import StatusKeeper
 from oarlock._health.monitor import Monitor
 from oarlock._health.pace_history import PaceHistory
 from oarlock._health.slow_hosts import Judge
+from oarlock._health.store_lease import StoreLease
 from oarlock._io import tls
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
@@ -19,7 +20,16 @@ from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.reserves import run_through_shortages, spare_descriptors
 from oarlock._protocol.commands import MAX_STREAMS
-from oarlock._protocol.health import FROM_CONTROLLER, FROM_HOST, HEARTBEAT_ECHO, Ended, Fault, Stack
+from oarlock._protocol.health import (
+    ASK_FOR_GRANT,
+    FROM_CONTROLLER,
+    FROM_HOST,
+    HEARTBEAT_ECHO,
+    Ended,
+    Fault,
+    Grant,
+    Stack,
+)
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, STORE_SILENCE_S, now_s
 from oarlock._store.server import StoreServer
@@ -43,18 +53,14 @@ class Service:
         self._heartbeats: Connection | None = None
         self._ticks = 0
         self._announced = False
+        self._lease = StoreLease(self._ask_for_grant)
+        self._store = StoreServer(self._loop, spec.generation, covers=self._lease.covers)
+        self._lasting, self._holds = StoreServer(self._loop, spec.generation), lasting_store.Holds(self._loop)
         routes = dict.fromkeys(("relay", "verdict", "controller", "heartbeat"), self._admit_member)
         routes["status"] = lambda hello: (Answer(spec.generation), self._tell_status)
-        self._holds = lasting_store.Holds(self._loop)
         routes[lasting_store.ROUTE] = lambda hello: (Answer(spec.generation), self._holds.attach)
         with spare_descriptors():
-            self._store = StoreServer(
-                self._loop, listener, secret, spec.generation, routes, may_answer=self._may_answer
-            )
-
-    def _may_answer(self) -> bool:
-        """The store needs a lease as workers do. After a pause, all others may have ended without it."""
-        return self._announced or self._monitor.running_s(now_s()) > 0
+            self._store.listen(listener, secret, routes, self._lasting)
 
     def run(self) -> None:
         self._loop.every(PING_S / _TICKS_A_RENEWAL, self._tick)
@@ -88,14 +94,27 @@ class Service:
             self._verdict_links.append(self._write_only(stream))
         elif route == "heartbeat":
             self._heartbeats = Connection(self._loop, Channel(stream), self._hear_heartbeat, lambda _: None)
+            self._store.answer_held()  # The controller could not be asked until now.
         else:
             hear = partial(self._hear_host, node) if node else self._hear_controller
             self._holders[node] = Connection(self._loop, Channel(stream), hear, partial(self._lose, node))
 
     def _hear_heartbeat(self, frames: list[Frame]) -> None:
-        _, reports, sent_ns, _ = frames[-1]
-        self._monitor.hear_heartbeat(sent_ns, reports, now_s())
+        for is_grant, reports, sent_ns, _ in frames:
+            if is_grant:
+                self._hear_grant(None)
+            else:
+                self._monitor.hear_heartbeat(sent_ns, reports, now_s())
         self._echo()
+
+    def _ask_for_grant(self, grantor: Node | None) -> bool:
+        if link := self._holders[grantor] if grantor else self._heartbeats:
+            link.post(pack(Grant()) if grantor else ASK_FOR_GRANT)
+        return bool(link)
+
+    def _hear_grant(self, grantor: Node | None) -> None:
+        self._lease.hear_grant(grantor)
+        self._store.answer_held()
 
     def _echo(self) -> None:
         if self._heartbeats and self._monitor.take_echo():
@@ -118,14 +137,18 @@ class Service:
                 self._hear_cause(node, message)
             elif isinstance(message, Stack):
                 monitor.hear_stack(message)
+            elif isinstance(message, Grant):
+                self._hear_grant(node)
             elif message.fits(node, self._spec.size, MAX_STREAMS):
                 monitor.hear_host(node, message, now_s())
                 self._status.observe(message)
                 self._history.reports[node.first] = message
             else:
                 raise CorruptFrame("a report names ranks that are not the host's")
-        if not had_lease:
+        if not had_lease and monitor.lease(node):
             self._renew(node)  # Its workers start when this comes.
+            self._lease.add(node)
+            self._store.answer_held()
         self._announce()
 
     def _hear_cause(self, holder: Node | None, message: Fault | Ended) -> None:
@@ -167,18 +190,19 @@ class Service:
     def _announce(self) -> None:
         if (cause := self._monitor.cause) and not self._announced:
             self._announced = True
+            self._store.end(cause)
             ended = pack(Ended(cause, self._monitor.running_s(now_s())))
             # The controller is told last, because it may then kill this process.
             holders = sorted(self._holders, key=lambda holder: holder is None)
             for connection in (*self._verdict_links, *map(self._holders.__getitem__, holders)):
                 connection.post(ended)
             if cause.kind == SessionClosed.__name__:
-                self._holds.after_release(partial(self._end_store, cause, now_s() + STORE_SILENCE_S))
+                self._holds.after_release(partial(self._end_lasting, cause, now_s() + STORE_SILENCE_S))
             else:
-                self._end_store(cause, 0)
+                self._end_lasting(cause, 0)
 
-    def _end_store(self, cause: Cause, overdue: float) -> None:
-        self._store.end(cause)
+    def _end_lasting(self, cause: Cause, overdue: float) -> None:
+        self._lasting.end(cause)
         self._loop.after(KILL_AFTER_S, partial(self._stop_once_heard, overdue))
 
     def _stop_once_heard(self, overdue: float) -> None:

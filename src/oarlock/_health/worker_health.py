@@ -20,7 +20,14 @@ from oarlock._health.bulk_work import BulkWork
 from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
 from oarlock._health.link_meter import LinkMeter
-from oarlock._health.status_table import BEAT_NS, EXIT_AT_NS, PUSH_IS_STARVED, PYTHON_BEAT_NS, StatusTable
+from oarlock._health.status_table import (
+    BEAT_NS,
+    EXIT_AT_NS,
+    IS_ENDING,
+    PUSH_IS_STARVED,
+    PYTHON_BEAT_NS,
+    StatusTable,
+)
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import FrameDecoder, unpack
@@ -29,7 +36,7 @@ from oarlock._os.limits import exhaustion
 from oarlock._os.threads import start_thread
 from oarlock._protocol.health import FROM_MONITOR, Failure, Fault
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.timing import PING_S, now_ns, now_s
+from oarlock._protocol.timing import GRANT_S, PING_S, now_ns, now_s
 from oarlock.errors import Cause, ChannelError, OutOfResources, ResourceExhausted
 
 _PYTHON_BEAT_S = 0.5
@@ -90,7 +97,7 @@ class WorkerHealth:
                 poller.unregister(fd)
                 self._peek_at_verdict()
                 if fd == self._relay.fd:
-                    self._end(explain_hangup(self.table.lease(), relay_lost(self.table.node), now_s()))
+                    self._give_up(explain_hangup(self.table.lease(), relay_lost(self.table.node), now_s()))
         self.on_end()
 
     def _owes_a_push_an_answer(self) -> bool:
@@ -106,6 +113,14 @@ class WorkerHealth:
             for frame in FrameDecoder().feed(self._verdicts.peek(_VERDICT_BYTES)):
                 self._end(unpack(frame[3], FROM_MONITOR).cause)
 
+    def _give_up(self, cause: Cause) -> None:
+        """For an ending that the store may not know of. Its lease must lapse first."""
+        if not (self.cause or self.table.cause()):
+            self.table.head[IS_ENDING] = 1
+            time.sleep(GRANT_S)
+            self._peek_at_verdict()
+        self._end(cause)
+
     def _end(self, cause: Cause) -> None:
         if not self.cause:
             self.cause = self.table.cause() or cause
@@ -120,7 +135,7 @@ class WorkerHealth:
             self._peek_at_verdict()
             self._holder.renew(lease, now)
             if not self.cause and (expiry := self._holder.tick(now)):
-                self._end(expiry)
+                self._give_up(expiry)
                 self.tell(Fault(expiry))
             elif not self.cause:
                 time.sleep(_native.slice_ns() / 1e9)

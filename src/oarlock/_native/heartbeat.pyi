@@ -15,6 +15,7 @@ def ping(fd: int, tls: Tls | None, words: memoryview, period_ms: int, /) -> None
     """Without the GIL, sends empty frames until the socket fails or is shut down, each after a 1-byte echo.
 
     A frame's detail is `words[0]`. Its number is the time, which is also stored in `words[1]`.
+    It answers `ASK_FOR_GRANT` at once, after storing the time in `words[2]`.
     """
 
 def repeat(links: tuple[int | Tls | None, ...], frame: bytes, stop_fd: int, period_ms: int, /) -> None:

@@ -20,6 +20,8 @@ from oarlock.errors import Cause
 
 HEARTBEAT_ECHO = b"\0"
 """The monitor's answer to each of the controller's heartbeats. The next is sent only after it."""
+ASK_FOR_GRANT = b"\1"
+"""On the same link. The controller answers with an empty frame of that kind."""
 HELD_NS = 1_000_000_000
 """A thread that is this far behind its worker's native heartbeat is being held up."""
 LONG_BACKLOG = 16_384
@@ -297,6 +299,10 @@ class Stack(Struct, tag=True):
     text: str = ""
 
 
+class Grant(Struct, tag=True):
+    """The store asks a relay for its lease with this, and the relay grants it by sending it back."""
+
+
 class Ended(Struct, tag=True):
     """The sender's last message, so that its hangup is not taken for a death."""
 
@@ -328,8 +334,8 @@ class MemberStatus(Struct, frozen=True):
     """If its host, or that host's link, is slowing the session down: a sentence that says how."""
 
 
-FROM_HOST = decoder_for(HostReport | Fault | Ended | Stack)
+FROM_HOST = decoder_for(HostReport | Fault | Ended | Stack | Grant)
 FROM_CONTROLLER = decoder_for(ControllerReport | Fault | Ended)
-FROM_MONITOR = decoder_for(Lease | Stack | Pace | Ended)
+FROM_MONITOR = decoder_for(Lease | Stack | Pace | Ended | Grant)
 TO_RELAY = decoder_for(Failure | Fault)
 STATUS = decoder_for(list[MemberStatus])

@@ -17,6 +17,8 @@ LINK_SILENCE_S = STORE_SILENCE_S + 3 * PING_S
 """Later again: a link is blamed only when the processes at both of its ends are known to live."""
 LINK_DOUBT_S = 0.5
 """A dying process breaks its links first, so a broken link waits this long for a better explanation."""
+GRANT_S = 0.05
+"""How long the store may answer on one grant, and so the most that it delays the news of an ending."""
 DEFAULT_STALL_S = 7.0
 END_S = 9.0
 """The outer bound. This long after anything became owed, by the wall clock, every lease has ended."""
@@ -34,4 +36,4 @@ DEAD_RELAY_S = KILL_AFTER_S + 2 * PING_S
 assert PING_S <= TICK_S, "a running clock does not take the time between pings for a pause"
 assert 4 + 3 * PING_S < SILENCE_S, "a pause of 4 s is survived"
 assert LINK_SILENCE_S < DEFAULT_STALL_S, "a silent link is blamed before the worker behind it"
-assert END_S + 3 * PING_S < 10, "the promise has room for a late date and a late look"
+assert END_S + 3 * PING_S + GRANT_S < 10, "the promise has room for a late date and a late look"

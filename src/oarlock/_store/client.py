@@ -72,6 +72,8 @@ class Store:
     and raises to give up. With `same_host`, it uses the store's Unix socket if it can, which is faster.
     """
 
+    _route = p.ROUTE
+
     def __init__(
         self,
         address: str,
@@ -216,7 +218,7 @@ class Store:
     def _new_connection(self) -> StoreConnection:
         status = self._status
         how = self._timeout_s, status.check, self._same_host, self._store_ran_at, self._unanswered
-        connection = StoreConnection(self.address, self._secret, self.generation, *how)
+        connection = StoreConnection(self.address, self._secret, self.generation, *how, self._route)
         _note(_connections, connection)
         return connection
 

@@ -55,10 +55,11 @@ class StoreConnection:
         same_host: bool,
         store_ran_at: Callable[[], float],
         unanswered: Unanswered | None,
+        route: str = p.ROUTE,
     ) -> None:
         self._channel: Channel | None = None
         self._address, self._secret, self._timeout_s, self._watch = address, secret, timeout_s, watch
-        self.generation, self._same_host = generation, same_host
+        self.generation, self._same_host, self._route = generation, same_host, route
         self.id = self._number = 0
         self.in_doubt = self._unfinished = False
         """Whether the last request was a write that the store may or may not have applied, or may yet."""
@@ -120,7 +121,7 @@ class StoreConnection:
                 raise
 
     def _dial(self) -> tuple[Channel, bool]:
-        hello = Hello(p.ROUTE, self.generation, body=msgspec.msgpack.encode(self.id))
+        hello = Hello(self._route, self.generation, body=msgspec.msgpack.encode(self.id))
         how = self._secret, hello, self._check
         nearby = dial_nearby(p.nearby_name(self.generation), *how) if self._same_host else None
         try:

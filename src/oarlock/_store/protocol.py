@@ -16,7 +16,7 @@ import msgspec
 
 from oarlock._io.frames import decoder_for
 
-ROUTE = "store"
+ROUTE, LASTING_ROUTE = "store", "lasting"
 OK, MISSING, REFUSED, ENDED, WELCOME = range(1, 6)
 """The kinds of frame that a store sends. The first four hold a result, a key, a reason and a `Cause`."""
 AGAIN = 6

@@ -20,12 +20,13 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import HEADER_BYTES, MAX_PAYLOAD_BYTES, Frame, encode, unpack
 from oarlock._io.handshake import Admission, Answer, Hello, listen_nearby
 from oarlock._io.loop import Connection, Loop
+from oarlock._os.clocks import now_s
 from oarlock._store import protocol as p
 from oarlock._store.state import Limits, Reply, State
 from oarlock.errors import Cause, CorruptFrame, StoreLost
 
 _DETAIL_MASK = (1 << 32) - 1
-_STOPPED_S, _LOOK_AGAIN_S = 3.0, 0.02
+_STOPPED_S = 3.0
 
 
 class _Client(Connection):
@@ -40,9 +41,6 @@ class _Client(Connection):
         self.on_drained = lambda: server._room.pop(self, None)
 
     def read(self) -> None:
-        if not self._server._may_answer():
-            self.set_reading(False)
-            return self._loop.after(_LOOK_AGAIN_S, lambda: self.set_reading(True))
         before_bytes = self.channel.received_bytes
         super().read()
         is_first = before_bytes <= self._parsed_bytes and not self._record_parts
@@ -73,70 +71,93 @@ class _Client(Connection):
         self.channel = Channel(self.channel.stream)
 
     def _serve(self, frames: list[Frame]) -> None:
-        self.moved_at = now = time.monotonic()
-        self._record_parts = 0
+        self.moved_at, self._record_parts = time.monotonic(), 0
         while frames[0][0] == p.RECEIVING:
             self._parsed_bytes += HEADER_BYTES + len(frames.pop(0)[3])
             if not frames:
                 return None
-        if len(frames) > 1 or self.channel.unsent:
+        server = self._server
+        if len(frames) > 1 or self.channel.unsent or self in server._held:
             raise CorruptFrame("a request came before the last reply was taken")
         kind, size_bytes, number, payload = frames[0]
         self._parsed_bytes += HEADER_BYTES + len(payload)
-        server, state = self._server, self._server._state
-        server._room.pop(self, None)
         if kind == p.RESERVE:
+            server._room.pop(self, None)
             if has_room := server._has_room(size_bytes := min(size_bytes, HEADER_BYTES + MAX_PAYLOAD_BYTES)):
                 server._room[self] = size_bytes
-            return self.post(encode(p.OK if has_room else p.AGAIN, 0, number, b""))
+            self.post(encode(p.OK if has_room else p.AGAIN, 0, number, b""))
+        elif server._covers(now := now_s(), now) or server._state.ended:
+            self.answer(number, payload, self.moved_at)
+        else:
+            server._held[self] = now, number, payload
+
+    def answer(self, number: int, payload: bytes, now: float) -> None:
+        self._server._room.pop(self, None)
+        state = self._server._state
         if expiry := state.handle(self.id, number, payload, now):
             self._loop.after(expiry - now, lambda: state.expire(self.id, expiry))
 
 
 class StoreServer:
-    """Serves one generation on `loop`. Connections for a route in `other_routes` go to that callback.
+    """Serves one generation on `loop`.
 
-    New clients and requests wait until it `may_answer`.
+    A request is held until a lease `covers` the time of its arrival. That also gets the present time.
     """
 
     def __init__(
         self,
         loop: Loop,
-        listener: socket.socket,
-        secret: bytes,
         generation: str,
-        other_routes: Mapping[str, Callable[[Hello], Admission]] = {},
         limits: Limits = Limits(),  # noqa: B008 (immutable)
-        may_answer: Callable[[], bool] = lambda: True,
+        covers: Callable[[float, float], bool] = lambda *_: True,
     ) -> None:
-        self.loop, self.generation, self._other_routes, self._limits = loop, generation, other_routes, limits
+        self.loop, self.generation, self._limits, self._covers = loop, generation, limits, covers
         self._state = State(self._send, limits, self._has_room)
         self._clients: dict[int, _Client] = {}
         self._room: dict[_Client, int] = {}
         """The bytes that each client with a large request or reply in transit has of the budget."""
-        self._replies, self._may_answer = 0, may_answer
-        Acceptor(loop, listener, secret, self._admit, must_wait=self._must_wait)
-        Acceptor(
-            loop, listen_nearby(p.nearby_name(generation)), secret, self._admit, must_wait=self._must_wait
-        )
+        self._held: dict[_Client, tuple[float, int, bytes]] = {}
+        self._replies = 0
+
+    def listen(
+        self,
+        listener: socket.socket,
+        secret: bytes,
+        others: Mapping[str, Callable[[Hello], Admission]] = {},
+        lasting: StoreServer | None = None,
+    ) -> None:
+        """Connections for a route in `others` go to that callback. `lasting` may outlast this store."""
+
+        def admit(hello: Hello) -> Admission:
+            if hello.generation and hello.generation != self.generation:
+                text = "its store is gone, and another generation's has taken the address"
+                return Answer(hello.generation, ended=Cause.of(StoreLost, text)), None
+            server = lasting if lasting and hello.route == p.LASTING_ROUTE else self
+            if server._state.ended:
+                return Answer(self.generation, ended=server._state.ended), None
+            if hello.route == p.ROUTE or server is lasting:
+                return server._admit(hello)
+            if decide := others.get(hello.route):
+                return decide(hello)
+            return Answer(refusal=f"it is a store, and does not serve {hello.route[:64]!r}"), None
+
+        for each in listener, listen_nearby(p.nearby_name(self.generation)):
+            Acceptor(self.loop, each, secret, admit)
+
+    def answer_held(self) -> None:
+        """For whenever the lease has grown."""
+        for client, (arrived_at, number, payload) in list(self._held.items()):
+            if not (self._state.ended or self._covers(arrived_at, now_s())):
+                return
+            if self._held.pop(client, None):
+                client.answer(number, payload, time.monotonic())
 
     def end(self, cause: Cause) -> None:
         """From now on every waiter, request and handshake gets the first cause that was given."""
         self._state.end(cause)
-
-    def _must_wait(self, hello: Hello) -> bool:
-        return hello.route == p.ROUTE and not self._may_answer()
+        self.answer_held()
 
     def _admit(self, hello: Hello) -> Admission:
-        if hello.generation and hello.generation != self.generation:
-            cause = Cause.of(StoreLost, "its store is gone, and another generation's has taken the address")
-            return Answer(hello.generation, ended=cause), None
-        if self._state.ended:
-            return Answer(self.generation, ended=self._state.ended), None
-        if admit := self._other_routes.get(hello.route):
-            return admit(hello)
-        if hello.route != p.ROUTE:
-            return Answer(refusal=f"it is a store, and does not serve {hello.route[:64]!r}"), None
         previous = unpack(hello.body, p.RESUME) if hello.body else 0
         if previous not in self._clients and not self._has_room_to_connect():
             return Answer(
@@ -178,6 +199,7 @@ class StoreServer:
     def _drop(self, client: _Client) -> None:
         client.close()
         self._room.pop(client, None)
+        self._held.pop(client, None)
         del self._clients[client.id]
         self._state.detach(client.id)
 
@@ -186,7 +208,7 @@ def serve(listener: socket.socket, secret: bytes) -> None:
     """Runs a store of a fresh generation until the process is interrupted."""
     loop = Loop()
     try:
-        StoreServer(loop, listener, secret, secrets.token_hex(16))
+        StoreServer(loop, secrets.token_hex(16)).listen(listener, secret)
         tls.follow_on(loop)
         loop.run()
     finally:

@@ -1,8 +1,7 @@
 """Lets `async_save` go on beside a session's later commands.
 
 A collective belongs to a command, and the save's thread outlives its own. So its plans and results go through
-the store, under a name that the members agree on while they are still in that command. The store stays
-open for it through a close.
+a store that outlasts a close, under a name that the members agree on while they are still in that command.
 """
 
 from __future__ import annotations

@@ -21,11 +21,8 @@ static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     _exit(1);
 }
 
-static bool is_echoed(struct pollfd *link, Tls *tls) {
-    struct iovec echo = {&(char){0}, 1};
-    ssize_t size;
-    while ((size = read_link(link->fd, tls, &echo, 1)) < 0 && errno == EAGAIN) poll(link, 1, -1);
-    return size == 1;
+static bool send_header(int fd, Tls *tls, Header header) {
+    return write_link(fd, tls, &(struct iovec){&header, sizeof header}, 1) == sizeof header;
 }
 
 static PyObject *py_ping(PyObject *module, ARGUMENTS) {
@@ -34,15 +31,22 @@ static PyObject *py_ping(PyObject *module, ARGUMENTS) {
     Tls *tls;
     uint64_t period_ms;
     PARSE("dtwn", &fd, &tls, &words, &period_ms);
-    REQUIRE(words.len >= 16);
-    _Atomic int64_t *reports = words.buf, *sent_ns = reports + 1;
+    REQUIRE(words.len >= 24);
+    _Atomic int64_t *reports = words.buf, *sent_ns = reports + 1, *granted_ns = reports + 2;
     struct pollfd link = {.fd = fd, .events = POLLIN};
     PyThreadState *thread = PyEval_SaveThread();
+    int64_t due_ns = 0; /* Never, until the echo has come. */
     for (bool is_open = true; is_open;) {
-        int64_t now = *sent_ns = now_ns();
-        Header beat = make_header(0, *reports, now, 0, 0);
-        is_open = write_link(fd, tls, &(struct iovec){&beat, sizeof beat}, 1) == sizeof beat &&
-                  is_echoed(&link, tls) && poll(&link, 1, period_ms) <= 0;
+        char is_asked;
+        ssize_t size = read_link(fd, tls, &(struct iovec){&is_asked, 1}, 1);
+        int64_t now = now_ns();
+        if (size == 1 && is_asked) is_open = send_header(fd, tls, make_header(1, 0, *granted_ns = now, 0, 0));
+        else if (size == 1) due_ns = now + period_ms * 1000000;
+        else if (!size || errno != EAGAIN) is_open = false;
+        else if (now < due_ns) poll(&link, 1, due_ns == INT64_MAX ? -1 : (due_ns - now) / 1000000 + 1);
+        else
+            is_open = send_header(fd, tls, make_header(0, *reports, *sent_ns = now, 0, 0)),
+            due_ns = INT64_MAX;
     }
     PyEval_RestoreThread(thread);
     Py_RETURN_NONE;

@@ -1,0 +1,191 @@
+"""Once anybody has been told that a generation has ended, its store answers no new request."""
+
+import ctypes
+import heapq
+import itertools
+import random
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+import oarlock
+from oarlock._collectives.context import current
+from oarlock._health.lasting_store import LastingStore
+from oarlock._health.store_lease import StoreLease
+from oarlock._protocol.timing import GRANT_S
+from tests.host.test_containers import network
+from tests.support import sessions as rig
+from tests.support.processes import part_of, until
+
+
+class World:
+    """A store, and three grantors on links of any delay. One of them gives up, and the store never hears."""
+
+    def __init__(self, chance):
+        self.chance, self.now, self.events, self.order = chance, 0.0, [], itertools.count()
+        self.lease, self.held, self.answered = StoreLease(self.ask), [], []
+        self.longest_s, self.granted_at, self.quitter = chance.choice([0.001, 0.05, 0.7]), {}, "nobody"
+        for grantor in "ab":
+            self.lease.add(grantor)
+
+    def later(self, action):
+        delay_s = self.chance.uniform(0, self.longest_s)
+        heapq.heappush(self.events, (self.now + delay_s, next(self.order), action))
+
+    def ask(self, grantor):
+        def grant():
+            if grantor != self.quitter:
+                self.granted_at[grantor] = self.now
+                self.later(lambda: self.lease.hear_grant(grantor) or self.answer())
+
+        self.later(grant)
+        return True
+
+    def answer(self):
+        while self.held and self.lease.covers(self.held[0], self.now):
+            self.answered.append(self.held.pop(0))
+
+    def run(self, seconds, gap_s=None):
+        """With requests that are up to `gap_s` apart."""
+        until = self.now + seconds
+        while self.now < until:
+            due = self.now + self.chance.uniform(0, gap_s) if gap_s else until
+            while self.events and self.events[0][0] < due:
+                self.now, _, action = heapq.heappop(self.events)
+                action()
+            self.now = due
+            if gap_s and self.lease.covers(due, due):
+                self.answered.append(due)
+            elif gap_s:
+                self.held.append(due)
+
+
+def test_on_any_links_each_request_is_answered_until_somebody_is_told_and_none_after():
+    for seed in rig.seeds(200):
+        world = World(chance := random.Random(seed))
+        world.run(2, gap_s := chance.choice([0.002, 0.05, 0.5]))
+        world.run(4 * world.longest_s)
+        assert world.answered and not world.held, seed
+        world.run(1, gap_s)
+        world.quitter = chance.choice([None, "a", "b"])
+        told_at = max(world.now, world.granted_at[world.quitter] + GRANT_S)
+        world.run(3, gap_s)
+        assert max(world.answered) < told_at, seed
+
+
+def write_until_refused(address, generation, folder, name):
+    """Notes when the last acknowledged write began."""
+    began = 0
+    with oarlock.Store(address, generation=generation, timeout_s=1) as client:
+        try:
+            while True:
+                now = time.monotonic()
+                client.add("writes", 1)
+                began = now
+        except oarlock.SessionEnded:
+            Path(folder, f"wrote {name}").write_text(str(began))
+
+
+def note_when_told(folder):
+    def watch(health):
+        while not health.cause:
+            time.sleep(0.001)
+        Path(folder, f"told {health.rank}").write_text(str(time.monotonic()))
+
+    threading.Thread(target=watch, args=[current().health]).start()
+
+
+def cut_off(who, how, then, folder):
+    """Breaks only one end of the links between a process and the store. It needs a network of its own."""
+    with (
+        rig.fleet_of(1, 1) as hosts,
+        pytest.raises(oarlock.SessionEnded),
+        oarlock.Session(2, hosts=hosts) as session,
+    ):
+        session.call(note_when_told, folder).gather()
+        port = int(session.store.address.rpartition(":")[2])
+        process = psutil.Process(None if who == "controller" else part_of(session, "relay", 1).pid)
+        own = ", ".join(
+            str(each.laddr.port) for each in process.net_connections() if each.raddr[1:] == (port,)
+        )
+        how_to_write = session.store.address, session.generation, folder, "outsider"
+        (writer := threading.Thread(target=write_until_refused, args=how_to_write)).start()
+        until(lambda: session.store.check(["writes"]))
+        rule = f"tcp dport {port} tcp sport {{ {own} }} {how}"
+        table = f"table inet t {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}\n"
+        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        if then == "close":
+            threading.Thread(target=session._end, args=["closed"], kwargs={"keep_slots": False}).start()
+        elif then == "death":
+            process.kill()
+        while not session.ending:
+            time.sleep(0.001)
+        Path(folder, "told controller").write_text(str(time.monotonic()))
+        writer.join()
+        until(lambda: len(list(Path(folder).glob("told *"))) == 3)
+        session.sync()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("who", "how", "then"),
+    [
+        ("controller", "reject with tcp reset", ""),
+        ("controller", "drop", ""),
+        ("controller", "drop", "close"),
+        ("relay", "reject with tcp reset", ""),
+        ("relay", "drop", ""),
+        ("relay", "drop", "death"),
+    ],
+)
+def test_a_store_that_has_not_heard_of_the_end_takes_no_write_after_it(who, how, then, tmp_path):
+    source = f"import sys, {__name__} as here; here.cut_off(*sys.argv[1:])"
+    rig.run(source, who, how, then, tmp_path, under=network("nft list ruleset"))
+    told_at = min(float(each.read_text()) for each in tmp_path.glob("told *"))
+    assert 0 < float((tmp_path / "wrote outsider").read_text()) < told_at
+
+
+def save_through_the_close(folder):
+    def save(store):
+        with store:
+            until(Path(folder, "go on").exists)
+            Path(folder, "saved").write_text(str(store.add("own", 1)))
+
+    threading.Thread(target=save, args=[LastingStore(current().store)]).start()
+
+
+def test_a_close_ends_the_store_though_a_background_save_goes_on(tmp_path):
+    with oarlock.Session(1) as session, oarlock.Store(session.store.address) as connected:
+        session.call(save_through_the_close, tmp_path).get()
+        (closer := threading.Thread(target=session.close, args=[60])).start()
+        try:
+            until(lambda: session.ending)
+            with oarlock.Store(connected.address, generation=session.generation) as new:
+                for client in connected, new:
+                    with pytest.raises(oarlock.SessionClosed):
+                        client.add("late", 1)
+        finally:
+            (tmp_path / "go on").touch()
+            closer.join()
+    assert (tmp_path / "saved").read_text() == "1"
+
+
+def test_the_store_answers_while_the_controller_keeps_its_gil(tmp_path):
+    def count(folder):
+        until((folder / "go").exists)
+        time.sleep(0.5)
+        (folder / "part").write_text(str(oarlock.store().add("writes", 1)))
+        (folder / "part").rename(folder / "done")
+
+    with oarlock.Session(1) as session:
+        session.call(time.sleep, 0).get()
+        ref = session.call(count, tmp_path)
+        until(lambda: session.status()[0].command == ref.command)
+        ctypes.PyDLL(None).system(
+            f"cd {tmp_path}; touch go; timeout 60 sh -c 'until [ -e done ]; do sleep .1; done'".encode()
+        )
+        assert (tmp_path / "done").read_text() == "1"
