@@ -174,6 +174,8 @@ def broken(error: OSError) -> Exception:
     """What to raise for an error from a read or a write."""
     if error.errno == errno.EBADMSG:
         return CorruptFrame("a TLS record was damaged on its way")
+    if error.errno == errno.EKEYEXPIRED:
+        return ChannelError("its TLS key is used up, and cannot be changed: install cryptography from PyPI")
     if error.errno == errno.ENODATA:
         return TruncatedFrame("the peer closed in the middle of a TLS record")
     return ChannelError(f"the connection broke: {error.strerror}") if is_from_system(error) else error

@@ -12,8 +12,10 @@ import os
 import socket
 from typing import Any
 
+from cryptography.hazmat.bindings import _rust
 from cryptography.hazmat.bindings.openssl.binding import Binding
 
+from oarlock._compat.symbols import function_address
 from oarlock._native import Tls, use_openssl
 
 _ffi: Any = Binding.ffi
@@ -29,8 +31,10 @@ def _address(pointer: object) -> int:
     return int(_ffi.cast("uintptr_t", pointer))
 
 
+_KEY_UPDATE = function_address(_rust.__file__, "SSL_key_update")
+"""The bindings leave it out."""
 _LISTENERS_KEY, _DIALLERS_KEY, _NO_PASSPHRASE = (
-    _ffi.cast("void *", each) for each in use_openssl(lambda name: _address(getattr(_lib, name)))
+    _ffi.cast("void *", each) for each in use_openssl(lambda name: _address(getattr(_lib, name)), _KEY_UPDATE)
 )
 
 
