@@ -1,11 +1,16 @@
 """Every name and keyword that a released manual has shown still exists, unless the changelog replaces it."""
 
+import ast
 import importlib.util
 import inspect
+import re
+from pathlib import Path
 
 import pytest
 
 import oarlock
+from oarlock import errors
+from tests.support import sessions as rig
 
 NAMES = """
     ChannelError CollectiveMismatch CommandError ControllerLost FleetFull Group HostLost LinkFailed
@@ -67,6 +72,34 @@ KEYWORDS = {
 def test_exports():
     assert set(NAMES.split()) <= set(oarlock.__all__)
     assert all(hasattr(oarlock, name) for name in oarlock.__all__)
+
+
+def test_every_error_is_exported_and_in_the_manuals_table():
+    kinds = {
+        name for name, each in vars(errors).items() if inspect.isclass(each) and issubclass(each, Exception)
+    }
+    manual = (Path(__file__).parents[1] / "docs/api.md").read_text()
+    table = manual.partition("\n## Errors\n")[2].partition("\n## ")[0]
+    listed = re.findall(r"`(\w+)`", "".join(re.findall(r"^\|(.*?)\|", table, re.MULTILINE)))
+    assert kinds <= set(oarlock.__all__)
+    assert kinds == {"OarlockError", *listed}
+
+
+def test_a_private_error_is_only_a_case_of_one_public_kind():
+    """So a handler for a documented type catches it. A bare `Exception` is for the runtime's own jumps."""
+    for path in set(Path(oarlock.__file__).parent.rglob("*.py")) - {Path(errors.__file__)}:
+        for each in (
+            node for node in ast.walk(ast.parse(path.read_text())) if isinstance(node, ast.ClassDef)
+        ):
+            bases = [ast.unparse(base) for base in each.bases]
+            if any(base in vars(errors) and base in oarlock.__all__ for base in bases):
+                assert len(bases) == 1 and bases != ["OarlockError"], f"move {each.name} to errors.py"
+
+
+@pytest.mark.parametrize("argument", ["version", "--version"])
+def test_the_command_prints_its_version(argument):
+    with rig.command_line(argument) as command:
+        assert command.output().startswith(f"Oarlock {oarlock.__version__}, Python 3.")
 
 
 @pytest.mark.parametrize("path", KEYWORDS)

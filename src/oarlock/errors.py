@@ -31,6 +31,10 @@ class Expired(OarlockError, TimeoutError):
     """A command still waited in the controller at its deadline, so it ran on no worker."""
 
 
+class Overdue(OarlockError, TimeoutError):
+    """A supervisor had no session in time, or gave an update up for its time."""
+
+
 class Unavailable(OarlockError):
     """No copy of a saved value can be read, or a save reached too few hosts. The session lives."""
 

@@ -111,6 +111,21 @@ def version() -> None:
     print(f"Oarlock {VERSION}, Python {platform.python_version()}")
 
 
+def _exit_with_version(is_asked: bool) -> None:
+    if is_asked:
+        version()
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_exit_with_version, help="Print the versions, and exit.")
+    ] = False,
+) -> None:
+    pass
+
+
 def main() -> None:
     try:
         app(prog_name="oarlock")
