@@ -15,6 +15,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Leases carry the deadline](leases-carry-the-deadline.md) | A member ends by itself unless its lease is renewed, so a second fault cannot delay the error. |
 | [Naming the first cause, and two silences that nobody timed](the-first-cause.md) | How a fault's consequences are kept from being reported before it. The next entry replaced its way of timing a wait. |
 | [Telling a paused process from a held thread](paused-or-held.md) | A stopped process counts toward a deadline, and a thread that only waits for the GIL does not. |
+| [The store takes its lease from its members](the-store-leases-from-its-members.md) | It stops answering before anybody is told of an ending, at a cost of up to 50 ms. |
+| [A trace outlasts a fault](a-trace-outlasts-a-fault.md) | Workers copy their spans to their host's memory, and the relay sends them at the end. |
 | [Finding the slow rank](finding-the-slow-rank.md) | Two stopwatches for each rank tell computing from waiting. |
 
 ### When a command fails
@@ -173,6 +175,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Addresses and host files](addresses-and-host-files.md) | One module parses, listens and dials, and a name's addresses race. |
 | [Encryption: where TLS ends](encryption.md) | TLS ran in tunnel processes. The next entry replaced them. |
 | [The process that owns a link encrypts it](the-owner-of-a-link-encrypts-it.md) | C calls OpenSSL directly, and an agent passes a link on with a key. |
+| [A TLS link changes its key](a-link-changes-its-key.md) | Every 4,096 records, through a function that the bindings leave out. |
 | [Store: writes that count once](store-exactly-once.md) | Requests are numbered, so a retry is not applied twice. |
 | [Store: where a request's time goes](store-throughput.md) | System calls cost more than decoding does. The next entry has the later work. |
 | [Store: the cost of waking a client](store-speed.md) | A Unix socket, and clients that sleep on a timer, make replies cheaper. |
