@@ -4,6 +4,7 @@ A client is one thread of the controller. Each of its commands carries a `tag`: 
 the client's next number, from 1 up.
 """
 
+import atexit
 import os
 import subprocess
 import threading
@@ -13,6 +14,7 @@ import oarlock
 from chaos import hangs, planted_bugs, work
 from chaos.conductor_client import tell
 from chaos.record import MAX_CLIENTS, Recorder, Retainer, digest
+from oarlock._collectives.context import current_health
 
 me = None
 
@@ -48,6 +50,12 @@ class Worker:
                 hangs.suffer(fault)
 
 
+def _end_at_a_close(child):
+    """`close` would wait for it, and raise. After any other ending, it is the runtime's to kill."""
+    if current_health().cause.kind == oarlock.SessionClosed.__name__:
+        child.kill()
+
+
 def begin(folder, epoch, plan, faults):
     global me
     planted_bugs.plant(plan["bug"])
@@ -55,7 +63,7 @@ def begin(folder, epoch, plan, faults):
     if plan["files"]:
         os.chdir(f"{folder}/files/{os.environ['CHAOS_HOST']}")
     if plan["children"] and me.rank % 2:
-        subprocess.Popen(["sleep", "1000"], start_new_session=True)
+        atexit.register(_end_at_a_close, subprocess.Popen(["sleep", "1000"], start_new_session=True))
     if plan["listen"]:
         threading.Thread(target=work.await_ending, args=[me.recorder, oarlock.store()], daemon=False).start()
 

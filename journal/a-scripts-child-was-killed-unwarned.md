@@ -1,6 +1,6 @@
 # A script's child was killed without a signal
 
-**Found by.** An independent check of the clients, run by a model. Part of it is open.
+**Found by.** An independent check of the clients, run by a model. [A later rule](what-workers-start.md) signals trainers with their ranks.
 
 **How it showed.** A rank was a wrapper around a trainer that saves on SIGTERM. torchrun signals the rank's process group. Oarlock signalled only the rank, and later killed the trainer.
 

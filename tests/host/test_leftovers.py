@@ -1,6 +1,8 @@
 """Slots and processes last for as long as their owner wants them, and no longer."""
 
 import contextlib
+import multiprocessing
+import os
 import resource
 import signal
 import subprocess
@@ -8,6 +10,7 @@ import subprocess
 import pytest
 
 import oarlock
+from tests.host.test_worker_exit import end_over_children
 from tests.support import sessions as rig
 from tests.support.fleet import leased
 from tests.support.processes import Process, part_of, survivors, until
@@ -26,10 +29,41 @@ def test_a_child_that_has_left_its_group_and_lost_its_mark_is_killed(ending):
     with oarlock.Session(1) as session:
         child = Process(session.call(start_unmarked_child).get())
         try:
-            with getattr(session, ending)() or contextlib.nullcontext():
+            with end_over_children(session, ending):
                 assert survivors(lambda: [child], rig.PROMISE_S) == []
         finally:
             child.kill()
+
+
+def after_this_worker(command):
+    return os.system(f"(while kill -0 {os.getpid()} 2> /dev/null; do sleep 0.1; done; {command}) &")
+
+
+@pytest.mark.parametrize("layout", ["auto", "hosts"])
+def test_a_close_waits_for_a_writer_that_a_worker_has_started(layout, tmp_path):
+    """Its shell hands the work to another, and exits."""
+    with rig.open_session(2, layout) as session:
+        session.send(after_this_worker, f"sleep 1; (sleep 1; touch {tmp_path}/$RANK) & exit")
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["0", "1"]
+
+
+@pytest.mark.parametrize("timeout", [(), (0,), (2,)], ids=str)
+def test_a_close_that_kills_a_writer_raises(timeout, tmp_path):
+    session = oarlock.Session(1)
+    session.call(after_this_worker, f"sleep 60; touch {tmp_path}/late").get()
+    with pytest.raises(oarlock.SessionClosed, match=r"left running .* was killed: .*sh"):
+        session.close(*timeout)
+    session.close()
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_the_helpers_of_multiprocessing_fail_no_close(method):
+    def start():
+        os.pool = multiprocessing.get_context(method).Pool(1)
+        return os.pool.apply(abs, [-1])
+
+    with oarlock.Session(2) as session:
+        assert session.call(start).get() == 1
 
 
 def test_the_template_kills_a_child_that_has_lost_its_mark_when_agent_and_relay_are_killed():

@@ -136,7 +136,8 @@ def test_processes_that_user_code_started_end_with_the_generation(session):
         return subprocess.Popen(["sleep", "600"]).pid
 
     children = [Process(pid) for pid in session.call(start).gather()]
-    session.close()
+    with pytest.raises(oarlock.SessionClosed, match="was killed: sleep"):
+        session.close(3)
     assert not any(child.alive for child in children)
 
 

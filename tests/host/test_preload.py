@@ -1,6 +1,5 @@
 """What a preloaded module read or made belongs to one worker."""
 
-import contextlib
 import ctypes
 import os
 import signal
@@ -148,7 +147,7 @@ def test_a_detached_process_that_a_module_starts_ends_with_its_generation(afterw
         {afterwards}
     """)
     with rig.fleet_of(1) as hosts:
-        with contextlib.suppress(oarlock.Refused):
+        with pytest.raises(oarlock.SessionClosed if afterwards == "pass" else oarlock.Refused):
             oarlock.Session(1, hosts=hosts, **options).close()
         until(lambda: not os.path.exists(f"/proc/{(tmp_path / 'pid').read_text()}"))
 

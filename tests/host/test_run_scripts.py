@@ -1,7 +1,6 @@
 """Under `oarlock run` a script starts, gets signals and ends as it does under Python and torchrun."""
 
 import gzip
-import os
 import py_compile
 import signal
 import sys
@@ -416,15 +415,8 @@ def test_a_successful_job_lets_a_program_finish_with_its_results(tmp_path):
 
 
 @pytest.mark.long
-def test_a_successful_job_names_a_program_that_it_kills(tmp_path):
-    status, _, errors = finish(tmp_path, "import subprocess; subprocess.Popen(['sleep', '100'])", *RUN)
-    assert status == 0 and "killing what the scripts left running: sleep" in errors
-
-
-def test_a_session_gives_its_workers_programs_no_such_time(tmp_path):
-    def leave_running(path):
-        return os.system(f"(while kill -0 {os.getpid()}; do sleep 0.1; done; sleep 20; touch {path}) &")
-
-    with oarlock.Session(1) as session:
-        assert session.call(leave_running, tmp_path / "late").get() == 0
-    assert not notes(tmp_path, "late")
+def test_a_job_fails_if_it_kills_a_program_and_is_not_run_again(tmp_path):
+    source = "import subprocess; subprocess.Popen(['sleep', '100'])"
+    status, _, errors = finish(tmp_path, source, *RUN, "--max-restarts", "1")
+    assert status == 1 and "what the scripts left running was killed: sleep" in errors
+    assert "restart" not in errors

@@ -283,6 +283,15 @@ def test_a_thread_that_never_ends_is_named_and_loses_no_data(tmp_path, capfd):
     assert "prefetcher" in capfd.readouterr().err
 
 
+def end_over_children(session, ending):
+    """Returns a block that closes the next session, if there is one."""
+    if ending == "restart":
+        return session.restart()
+    with pytest.raises(oarlock.SessionClosed, match=r"left running on .* was killed: sleep"):
+        session.close(3)
+    return contextlib.nullcontext()
+
+
 def start_children():
     """A plain child, one in a session of its own, and a daemon with no parent and no environment."""
     plain, detached = (subprocess.Popen(["sleep", "600"], start_new_session=own) for own in (False, True))
@@ -297,9 +306,10 @@ def test_detached_children_are_gone_when_a_close_or_restart_returns(layout, endi
     with rig.open_session(2, layout) as session, oarlock.Session(1) as neighbour:
         children = [Process(pid) for pids in session.call(start_children).gather() for pid in pids]
         others = [Process(pid) for pid in neighbour.call(start_children).get()]
-        with getattr(session, ending)() or contextlib.nullcontext():
+        with end_over_children(session, ending):
             assert [child for child in children if child.alive] == []
             assert all(other.alive for other in others)
+        end_over_children(neighbour, "close")
 
 
 @pytest.mark.parametrize(

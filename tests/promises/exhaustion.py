@@ -78,10 +78,27 @@ def descriptors(pid):
     return {int(fd) for fd in os.listdir(folder) if os.path.lexists(f"{folder}/{fd}")}
 
 
+def kept_for_output(pid):
+    """An agent's descriptors that go with its generations: their workers' pipes, and their counters."""
+    if pid == os.getpid() or Process(pid).name.startswith("oarlock-"):
+        return set()
+    ranks = [each.pid for each in descendants(pid) if "rank" in each.name]
+    kept = {os.readlink(f"/proc/{rank}/fd/{fd}") for rank in ranks for fd in (1, 2)} | {
+        "anon_inode:[eventfd]"
+    }
+    found = set()
+    for fd in descriptors(pid) if ranks else ():
+        with contextlib.suppress(FileNotFoundError):
+            found |= {fd} if os.readlink(f"/proc/{pid}/fd/{fd}") in kept else set()
+    return found
+
+
 def lower(pid, limit, spare):
-    """Returns the old setting. With no tasks to spare, those that end make no room."""
+    """Returns the old setting. With nothing to spare, the tasks and the output that end make no room."""
     if limit == "RLIMIT_NOFILE":
-        free = itertools.filterfalse(descriptors(pid).__contains__, itertools.count())
+        free = itertools.filterfalse(
+            (descriptors(pid) - kept_for_output(pid)).__contains__, itertools.count()
+        )
         soft = next(itertools.islice(free, spare, None))
     elif limit == "RLIMIT_NPROC":
         soft = spare and tasks_of_this_user() + spare

@@ -144,7 +144,7 @@ class Generation:
             except BaseException as error:
                 self.leave(f"the controller gave up starting the session: {error!r}")
                 raise
-        self.output, self._outputs = Output(self._outputs, self._lose_output, self._lost_bytes), {}
+        self.output, self._outputs = Output(self._outputs, self._lose_output, self._printed), {}
         self._cleanup.callback(self.output.close, PING_S)
         self.soon(lambda: self.loop.every(PING_S, self.links.tick))
         tls.follow()
@@ -157,9 +157,9 @@ class Generation:
     def _lose_output(self, rank: int, problem: str) -> None:
         self.fault(lost_link(self.spec.node_of(rank), problem))
 
-    def _lost_bytes(self, rank: int, heard_bytes: int) -> int:
+    def _printed(self, rank: int) -> tuple[int, bool]:
         held, name = self._reservation_of(rank), self.spec.generation
-        return max(held.printed_bytes.get(name, 0) - heard_bytes, 0) + held.unread_bytes.get(name, 0)
+        return held.printed_bytes.get(name, 0), name in held.printed_bytes and held.is_count_final
 
     def _bounded(self, what: str) -> Watch:
         return deadline(LINK_SILENCE_S, what, self.check)

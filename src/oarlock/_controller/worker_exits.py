@@ -26,6 +26,7 @@ _UNCLEAN: dict[int | None, str] = {
     ),
     -signal.SIGKILL: f"was killed before it had exited. Unless it was frozen, {REMEDY}",
 }
+_INCOMPLETE = "What it was writing may be incomplete."
 _LOOK_S = 0.002
 
 
@@ -55,6 +56,16 @@ def await_orphans(generation: Generation, gone: Set[int]) -> None:
         time.sleep(_LOOK_S)
 
 
+def _killed_programs(generation: Generation) -> SessionEnded | None:
+    for rank, names in generation.output.programs.items():
+        host = generation.spec.node_of(rank).host
+        text = f"at close, what workers had left running on {host} was killed: {names}. {_INCOMPLETE}"
+        return SessionClosed(
+            generation.spec.generation, f"{text} End it in a command, or {REMEDY}", rank, host
+        )
+    return None
+
+
 def unclean(generation: Generation, is_fault_known: bool) -> SessionEnded | None:
     """What `close` raises, though every command has finished, if a worker's exit was cut short."""
     codes, spec, cause = generation.output.exit_codes.copy(), generation.spec, generation.cause
@@ -63,11 +74,11 @@ def unclean(generation: Generation, is_fault_known: bool) -> SessionEnded | None
             None if is_fault_known and os.EX_TEMPFAIL not in codes.values() else cause.error(spec.generation)
         )
     if not (ranks := [rank for rank in range(spec.size) if codes.get(rank) != 0]):
-        return None
+        return _killed_programs(generation)
     code = codes.get(rank := ranks[0])
     what = _UNCLEAN.get(code, f"exited with status {code}")
     if code is None and spec.node_of(rank).first in generation.output.silent_ranks:
         what = "was lost before it had exited, because its host fell silent"
     others = f" {len(ranks) - 1} more did not exit cleanly either." * (len(ranks) > 1)
-    text = f"at close, {spec.name(rank)} {what}. What it was writing may be incomplete.{others}"
+    text = f"at close, {spec.name(rank)} {what}. {_INCOMPLETE}{others}"
     return SessionClosed(spec.generation, text, rank, spec.node_of(rank).host)

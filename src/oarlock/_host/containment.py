@@ -17,6 +17,7 @@ import signal
 import zlib
 from collections.abc import Callable
 
+from oarlock._host.programs import chosen, has_own_handler
 from oarlock._io.loop import Loop
 from oarlock._os.marks import RLIMIT_LOCKS, all_pids, limit_of
 from oarlock._os.reserves import spare_descriptors
@@ -44,12 +45,22 @@ def has_mark(pid: int, mark: int) -> bool:
     return limit_of(pid) == mark
 
 
+@spare_descriptors()
+def marked(mark: int) -> list[int]:
+    with contextlib.suppress(OSError):
+        return [pid for pid in all_pids() if has_mark(pid, mark)]
+    return []
+
+
 def after_orphans(loop: Loop, mark: int, script_pids: list[int], action: Callable[[], object]) -> None:
-    """Calls it once the workers of a relay that has just gone have had their time to exit."""
+    """Calls it once the workers of a relay that has just gone, and scripts' programs, have had their time."""
     due_s = now_s() + SCRIPT_EXIT_S
 
+    def may_be_saving(pid: int) -> bool:
+        return pid in script_pids or has_own_handler(pid, signal.SIGTERM)
+
     def look() -> None:
-        if now_s() < due_s and any(has_mark(pid, mark) for pid in script_pids):
+        if script_pids and now_s() < due_s and chosen(marked(mark), may_be_saving):
             loop.after(PING_S, look)
         else:
             action()

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import fcntl
 import math
+import os
 import select
 import time
 from collections import deque
@@ -29,6 +30,7 @@ from oarlock._protocol.output import (
     EXITED,
     FINISHED,
     MAX_WAITING_BYTES,
+    PROGRAMS,
     SPOOLED,
     STALL_S,
     STOPPED,
@@ -41,10 +43,9 @@ _CHECK_S = 0.1
 
 
 class OutputSender:
-    def __init__(self, loop: Loop, report_printed: Callable[[int], object]) -> None:
-        """`report_printed` takes the total to the controller by a way that no backlog holds up."""
-        self._loop, self._report_printed = loop, report_printed
-        self._printed_bytes = 0
+    def __init__(self, loop: Loop) -> None:
+        self._loop, self.printed_fd = loop, os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        """Its count reaches the controller through the agent, so that no backlog holds it up."""
         self._sources: dict[ByteStream, Callable[..., int]] = {}
         self._link: Connection | None = None
         self._spool = Spool()
@@ -60,12 +61,7 @@ class OutputSender:
         self._is_leaving = False
         loop.every(PING_S, self._beat)
 
-    def _report_total(self) -> None:
-        if self._printed_bytes:
-            self._report_printed(self._printed_bytes)
-
     def _beat(self) -> None:
-        self._report_total()
         if self._link and not (self._backlog_bytes or self._spool or self._is_leaving):
             self._link.post(encode(ALIVE, 0, 0, b""))
 
@@ -74,10 +70,6 @@ class OutputSender:
         self._sources[source] = partial(self._read, rank, fd, source)
         if self._link and not self._paused:
             self._loop.on_readable(source.read_fd, self._sources[source])
-
-    @property
-    def pipes(self) -> list[int]:
-        return [source.read_fd for source in self._sources]
 
     def attach(self, stream: ByteStream) -> None:
         if self._link:
@@ -165,7 +157,7 @@ class OutputSender:
             source.close()
         if not data or not self._link:
             return 0
-        self._printed_bytes += len(data)
+        os.eventfd_write(self.printed_fd, len(data))
         if kept := self._drop_excess(source, data):
             self._post(encode(SPOOLED if self._must_spool else TEXT, rank, fd, kept))
         is_behind = self._spool.overflow_bytes if self._spool else self._backlog_bytes > _BACKLOG_BYTES
@@ -200,12 +192,16 @@ class OutputSender:
     def say(self, rank: int, text: str) -> None:
         """Adds a line to a worker's standard error."""
         if self._link:
-            self._printed_bytes += len(line := f"oarlock: {text}\n".encode())
+            os.eventfd_write(self.printed_fd, len(line := f"oarlock: {text}\n".encode()))
             self._post(encode(TEXT, rank, 2, line))
 
     def report_exit(self, rank: int, code: int) -> None:
         if self._link:
             self._post(encode(EXITED, rank, 0, b"%d" % code))
+
+    def report_programs(self, names: str) -> None:
+        if self._link:
+            self._post(encode(PROGRAMS, 0, 0, names.encode()))
 
     def report_delay(self, delay_s: float) -> None:
         if self._link:
@@ -224,7 +220,6 @@ class OutputSender:
             while left_bytes > 0 and (count := read()):
                 left_bytes -= count
         self._report_dropped()
-        self._report_total()
 
     def after_spool(self, action: Callable[[], object]) -> None:
         """Calls it now, or once a controller that is still taking output has had it all."""

@@ -16,3 +16,6 @@ def stay_after_exit(
 
     `at_once` does that now, keeping the GIL, and then calls `_exit(0)`.
     """
+
+def discard(pipe: int, counter: int, /) -> None:
+    """Reads the pipe to its end, without the GIL, and adds the bytes' number to an eventfd."""

@@ -17,6 +17,8 @@ The number is how many bytes that reader has taken since the previous one.
 """
 EXITED = 40
 """A worker has gone. The detail is its rank, and the payload its return code, as text."""
+PROGRAMS = 44
+"""The payload names what the workers have started and the host would have to kill. It replaces the last."""
 DELAYED = 42
 """The number is how many milliseconds the host has added to its workers' exit, as they waited for cores."""
 ALIVE = 43

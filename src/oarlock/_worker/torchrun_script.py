@@ -27,6 +27,7 @@ from oarlock import _native
 from oarlock._collectives.context import current
 from oarlock._collectives.held_signals import before_raising_the_ending
 from oarlock._compat.program import join_threads, run_as_main, run_exit_functions
+from oarlock._compat.signals import have_copies_show_handlers
 from oarlock._compat.threads import hide_checked_threads
 from oarlock._health.status_table import (
     ENDED,
@@ -76,6 +77,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
         take_input(script.offered_input)
     start_thread("oarlock-script", watch_script, health, stand_in := RelayStandIn(health))
     hide_checked_threads()
+    have_copies_show_handlers()
     before_raising_the_ending.append(stand_in.await_sigterm)
     streams = registration.separate_groups(script.follow_timeouts)
     registration.ignore_master_address()

@@ -85,6 +85,9 @@ def run(
             say(f"restart {restart_count + 1} of {max_restarts}")
     for console in CONSOLES.values():
         console.wait_written(math.inf if not stop.number else 0)
+    if not status and (names := ", ".join(sessions[-1]._generation.output.programs.values())):
+        say(f"what the scripts left running was killed: {names}. Wait for it, or end it, in the script")
+        status = 1
     if lost_bytes := sum(session.dropped_output_bytes for session in sessions):
         say(f"{lost_bytes} bytes of the scripts' output were lost")
         # The fault that ends an earlier attempt may cut its output short.

@@ -67,7 +67,7 @@ class Attempt:
 
     def __init__(self, session: Session, errors: list[BaseException], stop: StopRequest) -> None:
         self._session, self._generation, self._errors, self._stop = session, session._generation, errors, stop
-        self._has_signalled = False
+        self._has_signalled = self._has_succeeded = False
 
     def run(self, script: Script, restart_count: int) -> int:
         """Returns the exit status."""
@@ -99,7 +99,8 @@ class Attempt:
             overdue + output.exit_delay_s * (timeout_s > KILL_AFTER_S),
             self._stop.kill_at + (SCRIPT_EXIT_S if output.exit_delay_s >= SCRIPT_EXIT_S else 0),
         ):
-            if self._stop.number and not self._has_signalled and not self._session.ending:
+            is_running = self._has_succeeded or not self._session.ending
+            if self._stop.number and is_running and not self._has_signalled:
                 self._has_signalled = True
                 name = signal.Signals(self._stop.number).name
                 say(f"passing {name} on to the ranks, which have {SCRIPT_EXIT_S:g} s to exit")
@@ -130,18 +131,20 @@ class Attempt:
     def _let_scripts_exit(self) -> int:
         spec, output, ending = self._generation.spec, self._generation.output, self._session.ending
         status, ranks = report(ending) if ending else 0, set(range(spec.size))
+        self._has_succeeded = not ending
         if isinstance(ending, WorkerFrozen):
             ranks.discard(ending.rank)
         alive = ranks.copy()
         self._generation.leave("oarlock run has ended the job")
         output.wait_for_exit(0)  # From now on a slow reader holds nobody back.
-        if isinstance(ending, HostLost | StoreLost):  # Its relay may have outlived its store or its agent.
+        if isinstance(ending, HostLost | StoreLost | WorkerFrozen):  # Its relay may have more to say.
             node = spec.node_of(ending.rank or 0)
             self._wait(lambda: output.is_finished or node.first in output.stopped_ranks, KILL_AFTER_S)
-            if node.first not in output.stopped_ranks:
+            if node.first not in output.stopped_ranks and not isinstance(ending, WorkerFrozen):
                 ranks -= set(node.ranks)
         self._wait(
-            lambda: output.is_finished or ranks <= set(output.exit_codes), SCRIPT_EXIT_S + KILL_AFTER_S
+            lambda: output.is_finished or (ranks <= set(output.exit_codes) and not output.awaits_programs),
+            SCRIPT_EXIT_S + KILL_AFTER_S,
         )
         unheard = [node for node in spec.nodes if alive.intersection(node.ranks) - set(output.exit_codes)]
         if isinstance(ending, HostLost | StoreLost):  # Behind a frozen relay, scripts get a signal late.

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
 
 /* The buffers are never released, since they are needed after the interpreter has gone. */
@@ -87,5 +88,17 @@ static PyObject *py_stay_after_exit(PyObject *module, ARGUMENTS) {
     _exit(0);
 }
 
-static PyMethodDef functions[] = {EXPORT(prepare_to_stay), EXPORT(stay_after_exit), {NULL}};
+/* Python's exit stops a thread where it asks for the GIL, which would be between a read and its count. */
+static PyObject *py_discard(PyObject *module, ARGUMENTS) {
+    int pipe, counter;
+    char bytes[1 << 12];
+    PARSE("dd", &pipe, &counter);
+    PyThreadState *thread = PyEval_SaveThread();
+    for (ssize_t count; (count = read(pipe, bytes, sizeof bytes)) > 0 || (count && errno == EINTR);)
+        eventfd_write(counter, MAX(count, 0));
+    PyEval_RestoreThread(thread);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {EXPORT(discard), EXPORT(prepare_to_stay), EXPORT(stay_after_exit), {NULL}};
 ON_IMPORT(module) { return PyModule_AddFunctions(module, functions); }
