@@ -364,6 +364,19 @@ def test_a_threads_call_after_its_update_ends_the_generation():
         assert weights_of(supervisor) == {}
 
 
+def test_a_threads_call_after_its_update_is_no_part_of_the_next():
+    def meanwhile(state):
+        with contextlib.suppress(oarlock.Refused):
+            contexts[0].run(state[0].send, dict.update, state[1], a=1)
+
+    contexts = []
+    with oarlock.Supervisor(set_up, 1, on_failure=id) as supervisor:
+        supervisor.update(lambda _: contexts.append(contextvars.copy_context()))
+        with pytest.raises(oarlock.CollectiveMismatch, match="half of a change"):
+            supervisor.update(meanwhile)
+        assert weights_of(supervisor) == {}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its call looks like the next request")
 def test_a_block_serves_no_mixture_if_a_thread_without_its_context_makes_the_rest():
     with oarlock.Session(1) as session, ThreadPoolExecutor(1) as pool:
