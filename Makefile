@@ -25,13 +25,16 @@ lint: install
 	$(BIN)/mypy
 	$(BIN)/clang-format --dry-run -Werror $(wildcard src/oarlock/native/*.[ch] benchmarks/*/*.[ch])
 
-# A rolling upgrade from real agents of 0.7.0, which is built from this repository's history.
-upgrade: install build/0.7.0/installed
-	OARLOCK_OLD_PYTHON=$(CURDIR)/build/0.7.0/bin/python $(BIN)/pytest -q -n 3 tests/saved/test_upgrade.py
+# Rolling upgrades from real agents of earlier releases, which are built from this repository's history.
+COMMIT_0.7.0 := 8476d75
+COMMIT_0.8.0 := a39b8d9
 
-build/0.7.0/installed:
+upgrade: install build/0.7.0/installed build/0.8.0/installed
+	OARLOCK_OLD_RELEASES=$(CURDIR)/build $(BIN)/pytest -q -n 3 tests/saved/test_upgrade.py
+
+build/%/installed:
 	$(PYTHON) -m venv --without-pip $(@D)
-	git archive --output $(@D)/source.tar 8476d75
+	git archive --output $(@D)/source.tar $(COMMIT_$*)
 	$(BIN)/pip --python $(@D) install --quiet $(@D)/source.tar
 	touch $@
 

@@ -1,4 +1,4 @@
-"""Agents of this release work beside those of 0.7.0, and take over their values."""
+"""Agents of this release work beside those of 0.7.0 and 0.8.0, and take over their values."""
 
 import os
 import pickle
@@ -12,7 +12,9 @@ import pytest
 import oarlock
 from oarlock._protocol.holds import HELD, HOLD_REQUEST
 from tests.saved.agents import PATIENCE_S, await_values
+from tests.saved.values import check, save
 from tests.support.fleet import cli
+from tests.support.sessions import Program
 
 VERSION_1 = [
     (HOLD_REQUEST, ["Keep", ["save", "owner", 9.0, 2, ["c:1"]], [[1, b"digest"]], "a:1", True]),
@@ -40,10 +42,19 @@ def test_a_message_of_version_1_is_read_and_gains_fields_only_at_its_end(decoder
     assert new[: len(old)] == old
 
 
-@pytest.mark.skipif("OARLOCK_OLD_PYTHON" not in os.environ, reason="needs a Python with an earlier release")
+@pytest.fixture(params=["0.7.0", "0.8.0"])
+def old(request):
+    """A Python that has an earlier release."""
+    if "OARLOCK_OLD_RELEASES" not in os.environ:
+        pytest.skip("`make upgrade` builds the earlier releases")
+    path = f"{os.environ['OARLOCK_OLD_RELEASES']}/{request.param}/bin/python"
+    assert request.param in subprocess.check_output([path, "-m", "oarlock", "version"], text=True)
+    return path
+
+
 @pytest.mark.parametrize("way", ["drain", "SIGTERM", "drain to new hosts"])
-def test_values_and_their_handles_outlast_a_rolling_upgrade(agents, way):
-    hosts = agents.add(3, python=(old := os.environ["OARLOCK_OLD_PYTHON"]))
+def test_values_and_their_handles_outlast_a_rolling_upgrade(agents, old, way):
+    hosts = agents.add(3, python=old)
     handles = subprocess.check_output([old, "-c", SAVER, *hosts], text=True, timeout=2 * PATIENCE_S)
     new = agents.add(2) if way == "drain to new hosts" else []
     for host in hosts:
@@ -60,14 +71,56 @@ def test_values_and_their_handles_outlast_a_rolling_upgrade(agents, way):
     await_values(new or hosts, [0] * len(new or hosts))
 
 
-@pytest.mark.skipif("OARLOCK_OLD_PYTHON" not in os.environ, reason="`make upgrade` builds 0.7.0")
-def test_a_supervisors_close_frees_weights_that_have_moved_to_an_old_agent(agents):
-    (serving, holder), (old,) = agents.add(2), agents.add(1, python=os.environ["OARLOCK_OLD_PYTHON"])
+def test_a_supervisors_close_frees_weights_that_have_moved_to_an_old_agent(agents, old):
+    (serving, holder), (last,) = agents.add(2), agents.add(1, python=old)
     with oarlock.Session(1, hosts=[holder]) as session:
         saved = session.save(session.put(1)).result(60)
     with oarlock.Supervisor(lambda session: session, 1, hosts=[serving]) as supervisor:
         supervisor.update(lambda session: session.restore(saved))
         saved.release().result(60)
-        cli("drain", holder, "--wait", "--to", old, check=True)
-        await_values([old], [1])
-    await_values([old], [0])
+        cli("drain", holder, "--wait", "--to", last, check=True)
+        await_values([last], [1])
+    await_values([last], [0])
+
+
+def test_a_claim_that_never_expires_passes_through_an_old_agent(agents, old):
+    (holder, last, *serving), (middle,) = agents.add(4), agents.add(1, python=old)
+    with oarlock.Session(1, hosts=[holder], name="trainer") as session:
+        saved = save(session, 1)
+    with oarlock.Supervisor(lambda session: {"session": session}, 1, hosts=serving) as supervisor:
+        supervisor.update(lambda state: state.update(weights=state["session"].restore(saved)))
+        saved.release().result(60)
+        cli("drain", holder, "--wait", "--to", middle, check=True)
+        refused = cli("release", "trainer", "--hosts", middle)
+        assert refused.returncode == 1 and "cannot list its values" in refused.stderr
+        assert cli("status", "--hosts", f"{middle},{last}").returncode == 0
+        cli("drain", middle, "--wait", "--to", last, check=True)
+        supervisor.replace()
+        with supervisor.use() as state:
+            check(state["weights"], 1)
+    await_values([holder, middle, last], [0, 0, 0])
+
+
+def test_an_old_supervisors_weights_outlast_the_upgrade_of_their_holders(agents, old):
+    program = """if True:
+        import pickle, sys, oarlock
+        with oarlock.Session(1, hosts=sys.argv[3:]) as trainer:
+            saved = trainer.save(trainer.put(7)).result(60)
+        with oarlock.Supervisor(lambda session: {"session": session}, 1, hosts=sys.argv[1:3]) as supervisor:
+            supervisor.update(lambda state: state.update(weights=state["session"].restore(saved)))
+            print(saved.release().result(60), flush=True)
+            input()
+            supervisor.replace()
+            with supervisor.use() as state:
+                print(state["weights"].get())
+    """
+    serving, holders = agents.add(2, python=old), agents.add(3, python=old)
+    with Program(old, "-c", program, *serving, *holders, env=os.environ) as controller:
+        assert controller.line().strip() == "True"
+        for host in holders:
+            cli("drain", host, "--wait", check=True)
+            agents.stop(host, signal.SIGTERM)
+            agents.start(host)
+        subprocess.run([old, "-m", "oarlock", "status", "--hosts", ",".join(holders)], check=True)
+        assert controller.output(text="\n") == "7\n"
+    await_values(holders, [0] * len(holders))
