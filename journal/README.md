@@ -130,6 +130,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [A marker is saved by name, or not at all](a-marker-is-saved-by-name.md) | The search of containers is gone. It also proves that some of 0.7.0's markers have no name. |
 | [Silence ends no claim](silence-ends-no-claim.md) | Only a release or a death that is seen does, so operators get `oarlock release`. |
 | [A renewal that reaches nobody](a-renewal-that-reaches-nobody.md) | It raises. No runtime could keep that value and still honour `ttl_s`. |
+| [A lost handle releases its save](a-lost-handle-releases-its-save.md) | What counts is that nobody can get it, and not that somebody cancelled. |
 
 ### Placement and supervision
 

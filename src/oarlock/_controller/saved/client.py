@@ -6,6 +6,7 @@ which a finalizer may do too. It never blocks or runs user code.
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import logging
 import os
@@ -18,6 +19,7 @@ from functools import partial
 from oarlock._controller.commands.futures import CallbackThread
 from oarlock._controller.forks import close_in_children
 from oarlock._controller.program_exit import AtExit
+from oarlock._controller.saved.orphans import release_all, release_dropped
 from oarlock._controller.saved.sweep import Sweeps
 from oarlock._io.addresses import LOOKUP_S
 from oarlock._io.callers import SILENCE_S, Callers
@@ -43,8 +45,8 @@ class HoldsClient:
         self.sweeps = Sweeps(self.loop, self.hosts, self.soon)
         self.callbacks = CallbackThread()
         self.unfinished: set[object] = set()
-        """Releases and renewals, which the program's exit waits for."""
-        self.chores: set[Callable[[], object]] = set()
+        """Releases, renewals and confirmations, which the program's exit waits for."""
+        self.chores: set[Callable[[], object]] = {release_dropped}
         """Each is called several times a second. Any thread may add or discard one."""
         self._jobs: deque[Callable[[], object]] = deque()
         self._long_jobs: deque[Callable[[], object]] = deque()
@@ -55,6 +57,7 @@ class HoldsClient:
         self.loop.every(PING_S, lambda: [chore() for chore in self.chores.copy()])
         start_thread("oarlock-holds", self._run)
         AtExit(self.finish).register()
+        atexit.register(id, _AfterExitHandlers(self))
 
     def release_on(self, hosts: Iterable[str], secret: bytes, request: Release, within_s: float) -> None:
         """Asks each until it answers, and so any that they name. Call it on this thread."""
@@ -96,10 +99,22 @@ class HoldsClient:
             except Exception:  # Such as `MemoryError`. Other saves still need this thread.
                 logging.getLogger("oarlock").exception("could not go on with a saved value")
 
-    def finish(self) -> None:
-        overdue_s = time.monotonic() + SILENCE_S
-        while self.unfinished and os.getpid() == self._pid and time.monotonic() < overdue_s:
-            time.sleep(0.002)
+    def finish(self, release: Callable[[], object] = release_dropped) -> None:
+        if os.getpid() == self._pid:
+            release()
+            overdue_s = time.monotonic() + SILENCE_S
+            while self.unfinished and time.monotonic() < overdue_s:
+                time.sleep(0.002)
+
+
+class _AfterExitHandlers:
+    """`atexit` drops its handlers' arguments once all have run. Any of those may yet pickle a handle."""
+
+    def __init__(self, client: HoldsClient) -> None:
+        self._client = client
+
+    def __del__(self) -> None:
+        self._client.finish(release_all)
 
 
 _clients: dict[int, HoldsClient] = {}
