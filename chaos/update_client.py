@@ -139,11 +139,15 @@ class Program:
         """Their successors have only what the supervisor remembers."""
         self.recorder.write("all-lost", first_new=(first_new := next(self.epochs)))
         while (self.request() or 0) < first_new or self.supervisor.serving < self.plan["replicas"]:
-            for model in list(self.models):
-                with contextlib.suppress(oarlock.SessionEnded):
-                    if model.epoch < first_new:
-                        model.session.call(os._exit, 1).get()
+            with ThreadPoolExecutor(1) as outsider:  # This thread may call only inside its blocks.
+                outsider.submit(self.kill_sessions, first_new).result()
             time.sleep(0.02)
+
+    def kill_sessions(self, first_spared):
+        for model in list(self.models):
+            with contextlib.suppress(oarlock.SessionEnded):
+                if model.epoch < first_spared:
+                    model.session.call(os._exit, 1).get()
 
     def run(self):
         with contextlib.suppress(oarlock.SessionEnded), self.supervisor, ThreadPoolExecutor(CLIENTS) as pool:

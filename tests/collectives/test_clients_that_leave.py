@@ -157,9 +157,10 @@ def test_a_steps_unread_error_refuses_no_update_and_the_update_does_not_clear_it
         with supervisor.use() as session:
             failed = InSteps(session).call(fail_on, [1])
         supervisor.update(lambda session: session.call(total).get())
-        assert f"command {failed.command} failed" in refused(session.call(total))
-        see_errors(session)
-        assert session.call(total).get() == 2
+        with supervisor.use() as same:
+            assert same is session and f"command {failed.command} failed" in refused(session.call(total))
+            see_errors(session)
+            assert session.call(total).get() == 2
 
 
 @pytest.mark.xfail(strict=True, raises=oarlock.CommandError, reason="a request changes state too")

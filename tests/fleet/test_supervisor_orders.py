@@ -1,10 +1,10 @@
 """The roster and a rollout keep their promises in seeded orders of events, with stand-ins for sessions."""
 
 import random
-import threading
 from collections import Counter
 from types import SimpleNamespace
 
+from oarlock._controller.supervision.blocks import Gate
 from oarlock._controller.supervision.replica import Replica, Update
 from oarlock._controller.supervision.rollout import Rollout
 from oarlock._controller.supervision.roster import Roster
@@ -48,8 +48,7 @@ class World:
             assert weights == self.confirmed or (self.rollout and weights == self.pending)
             assert weights >= self.newest_seen
             self.newest_seen = weights
-            (gate := threading.Lock()).acquire()
-            replica.blocks.add(gate)
+            replica.blocks.add(gate := Gate())
             self.blocks.append((gate, replica.session, weights))
             self.tally["blocks"] += 1
 
@@ -57,7 +56,7 @@ class World:
         if self.blocks:
             gate, session, weights = self.blocks.pop(self.rng.randrange(len(self.blocks)))
             assert session.weights == weights and (session.ending or session not in self.roster.spent)
-            gate.release()
+            gate.end(None)
 
     def update(self):
         if not self.rollout:

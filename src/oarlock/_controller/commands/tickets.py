@@ -8,6 +8,8 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
 
+from oarlock._compat.tasks import calling_task
+
 may_block: ContextVar[bool] = ContextVar("oarlock_may_block", default=True)
 
 
@@ -38,7 +40,7 @@ class Ticket:
     """Makes the calls of those steps that wait behind it."""
 
     def __init__(self) -> None:
-        self.called_s = time.monotonic()
+        self.task, self.called_s = calling_task(), time.monotonic()
 
     def check(self) -> None:
         if self.is_cancelled:

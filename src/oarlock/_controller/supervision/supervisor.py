@@ -207,6 +207,7 @@ class Supervisor(Generic[_T]):
     def _hand_over(self, replica: Replica[_T], gate: Gate, is_inner: bool = False) -> _T:
         if not is_inner:  # A chain of blocks that let each other in would starve an update.
             note_inside(gate)
+        replica.blocks.note_caller(gate, replica.session._streams.exclusive)
         return replica.value
 
     def _hold_open_replica(self, key_hash: int | None, gate: Gate) -> Replica[_T] | None:
