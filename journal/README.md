@@ -162,6 +162,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Finding everything that a generation started](containment.md) | A resource limit marks a generation's processes, so that all can be killed. |
 | [Workers end as Python programs do](worker-exit.md) | Exit handlers run and files are flushed. |
 | [What a worker's end keeps, and counts](what-a-workers-end-keeps-and-counts.md) | A worker finishes the files that plain Python would, and lost output is counted. |
+| [A flush that needs no GIL](a-flush-that-needs-no-gil.md) | A native thread takes each file's own lock. Exit handlers cannot run beside a command. |
 | [What workers start is awaited, or reported](what-workers-start.md) | `close` and a job wait for their programs. A trainer gets its signal with its rank. |
 | [One counter for a host's output](one-counter-for-output.md) | Whoever empties a pipe adds to it. A lost host's count cannot be known. |
 | [Output never affects liveness](output.md) | Printing is not progress, and output that nobody reads is dropped and counted. |

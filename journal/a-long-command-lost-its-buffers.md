@@ -43,7 +43,9 @@ the second left all unflushed, so after a fault those on disk are also flushed b
 
 The three tests follow the two above.
 
-## Still open: a native call that keeps the GIL
+## A native call that keeps the GIL
+
+This was open until [a flush needed no GIL](a-flush-that-needs-no-gil.md).
 
 The same kind of check found the files empty on a survivor that was in `sum(range(10**10))`. Python's buffers can be flushed only with the GIL. Two ways round that were tried as prototypes.
 

@@ -5,9 +5,11 @@ import atexit
 import bz2
 import ctypes
 import gzip
+import itertools
 import logging
 import lzma
 import os
+import signal
 import sys
 import threading
 import time
@@ -135,15 +137,79 @@ def test_a_finalizer_that_a_patch_keeps_alive_can_call_a_patched_function(tmp_pa
     assert int((tmp_path / "report").read_text()) > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no Python runs until the call returns")
+def keep_the_gil(folder):
+    """From before the fault until the kill."""
+    libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
+    libc.pthread_mutex_lock(mutex)
+    libc.creat(bytes(folder / "ready"), 0o600)
+    libc.pthread_mutex_lock(mutex)
+
+
 def test_a_survivor_whose_native_call_keeps_the_gil_flushes_its_files(tmp_path):
+    lines = "".join(f"line {number} é\n" for number in range(2000))
+
     def work(_):
-        libc, mutex = ctypes.PyDLL(None), ctypes.create_string_buffer(64)
-        with open(tmp_path / "log", "w") as log:
-            log.write("kept")
-            libc.pthread_mutex_lock(mutex)
-            libc.creat(bytes(tmp_path / "ready"), 0o600)
-            libc.pthread_mutex_lock(mutex)
+        (tmp_path / "patched").write_text("keep lost keep")
+        (tmp_path / "appended").write_text("old ")
+        with (
+            open(tmp_path / "log", "w") as log,
+            open(tmp_path / "long", "w", encoding="utf-16") as long,
+            open(tmp_path / "patched", "r+b") as patched,
+            open(tmp_path / "appended", "a") as appended,
+        ):
+            log.write("kept"), appended.write("new"), long.writelines(lines)
+            patched.read(5), patched.write(b"kept"), patched.read(2)
+            (libc := ctypes.CDLL(None)).fopen.restype = ctypes.c_void_p
+            libc.fputs(b"kept", ctypes.c_void_p(libc.fopen(bytes(tmp_path / "native"), b"w")))
+            keep_the_gil(tmp_path)
 
     run_through_a_fault(tmp_path, work)
-    assert (tmp_path / "log").read_text() == "kept"
+    found = [(tmp_path / name).read_text() for name in ("log", "native", "patched", "appended")]
+    assert found == ["kept", "kept", "keep kept keep", "old new"]
+    assert (tmp_path / "long").read_text("utf-16") == lines
+
+
+def test_its_flush_reaches_no_file_that_has_taken_a_closed_descriptors_number(tmp_path):
+    def work(_):
+        (log := (tmp_path / "log").open("w")).write("stray")
+        os.dup2(os.open(tmp_path / "other", os.O_WRONLY | os.O_CREAT), log.fileno())
+        for _ in range(1000):
+            (tmp_path / "dropped").open("w").write("kept")
+        keep_the_gil(tmp_path)
+
+    run_through_a_fault(tmp_path, work)
+    assert [(tmp_path / name).read_text() for name in ("other", "dropped")] == ["", "kept"]
+
+
+@pytest.mark.parametrize("mode", ["w", "a", "w+"])
+def test_a_file_that_is_written_all_through_that_flush_has_no_gap_or_repeat(tmp_path, mode):
+    def work(ready):
+        with open(tmp_path / "log", mode) as log:
+            ready()
+            for number in itertools.count():
+                log.write(f"{number}\n")
+                sum(range(1000))
+
+    run_through_a_fault(tmp_path, work)
+    *numbers, _ = (tmp_path / "log").read_text().split("\n")
+    assert numbers and numbers == list(map(str, range(len(numbers))))
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_a_handler_may_write_to_a_file_whose_write_it_interrupts(tmp_path, flushes):
+    def work():
+        def note(*_):
+            print("handler", file=log, end="", flush=flushes)
+            calls.append(None)
+            signal.setitimer(signal.ITIMER_REAL, 0.0002 * (len(calls) < 500))
+
+        calls = []
+        with open(tmp_path / "log", "w") as log:
+            signal.signal(signal.SIGALRM, note)
+            note()
+            while len(calls) < 500:
+                log.write("." * 1000)
+
+    with oarlock.Session(1) as session:
+        session.call(work).get()
+    assert (tmp_path / "log").read_text().count("handler") == 500

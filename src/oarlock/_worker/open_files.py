@@ -46,6 +46,10 @@ def _is_on_disk(file: Any) -> bool:
     return False
 
 
+def _keeps_nothing_back(file: Any) -> bool:
+    return type(file) in BUFFERED_FILES and getattr(file, "write_through", True)
+
+
 def _flush(files: Iterable[Any]) -> None:
     for each in files:
         with contextlib.suppress(Exception):
@@ -55,6 +59,13 @@ def _flush(files: Iterable[Any]) -> None:
 def flush_disk_files() -> None:
     """Leaves out pipes, sockets and whatever else could wait for another party."""
     _flush(filter(_is_on_disk, _files()))
+
+
+def flush_beside_threads(is_disk_only: bool) -> None:
+    """Leaves plain files to native/last_flush.c. Python's flush can make another thread's `tell` wrong."""
+    files = [each for each in _files() if not (_is_on_disk(each) and _keeps_nothing_back(each))]
+    _flush(filter(_is_on_disk, files))
+    _flush(() if is_disk_only else [sys.stdout, sys.stderr, *files])
 
 
 def flush_files() -> None:

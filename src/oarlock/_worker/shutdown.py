@@ -32,7 +32,7 @@ from oarlock._native import await_threads_at_exit
 from oarlock._os.process_control import exit_as_c_does
 from oarlock._protocol import commands
 from oarlock._worker.event_loop import close_abandoned_tasks
-from oarlock._worker.open_files import BUFFERED_FILES, flush_disk_files, flush_files, is_watching
+from oarlock._worker.open_files import BUFFERED_FILES, flush_beside_threads, flush_files, is_watching
 from oarlock._worker.teardown import AfterCollection
 
 _AFTER_THREADS_S = 1.0
@@ -143,7 +143,7 @@ def flush_before_the_kill(left_s: Callable[[], float], has_left_commands: Callab
         while not _has_flushed.wait(min(left_s() - _FLUSH_S, _LOOK_S)):
             if left_s() <= _FLUSH_S:
                 sys.setswitchinterval(min(sys.getswitchinterval(), _SWITCH_INTERVAL_S))
-                return flush_disk_files() if has_left_commands() else flush_files()
+                return flush_beside_threads(is_disk_only=has_left_commands())
 
 
 def threads_deadline(left_s: float) -> float:

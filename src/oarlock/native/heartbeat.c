@@ -1,6 +1,7 @@
 /* Heartbeats that need no GIL. */
 #include "frames.h"
 #include "byte_stream.h"
+#include "last_flush.h"
 #include "waiting.h"
 #include <errno.h>
 #include <poll.h>
@@ -17,6 +18,8 @@ static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     for (int64_t now; (now = now_ns()) < *(_Atomic int64_t *)exit_at.buf; poll(NULL, 0, period_ms)) {
         *beat_ns = now;
         ++*beats;
+        /* The kill comes one period before that time. */
+        if (*(_Atomic int64_t *)exit_at.buf - now < 4 * (int64_t)period_ms * 1000000) start_last_flush();
     }
     _exit(1);
 }

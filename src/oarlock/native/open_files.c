@@ -1,9 +1,11 @@
 /* Notes each buffered file as it is made. Python keeps no list of them, and a search of a large heap takes
    longer than a worker has after a fault. A wrapper around `open` would miss most ways to make one. */
-#include "native.h"
+#include "last_flush.h"
 
-enum { KINDS = 3, FEWEST_TO_PRUNE = 64 };
+enum { TEXT = 0, KINDS = 3, FEWEST_TO_PRUNE = 64 };
 static initproc pythons_own[KINDS];
+static destructor pythons_dealloc;
+static PyTypeObject *bases[KINDS];
 static PyObject *references;
 static PyInterpreterState *watcher;
 
@@ -25,17 +27,43 @@ static int prune(void) {
 }
 
 static int note(PyObject *file) {
-    /* All interpreters share the slot, but not the list or its GIL. */
-    if (PyInterpreterState_Get() != watcher) return 0;
     PyObject *reference = PyWeakref_NewRef(file, NULL);
     bool failed = !reference || PyList_Append(references, reference) || prune();
     Py_XDECREF(reference);
     return -failed;
 }
 
+static int init_writing_through(PyObject *file, PyObject *args, PyObject *keywords) {
+    PyObject *all = keywords ? PyDict_Copy(keywords) : PyDict_New();
+    int status =
+        !all || PyDict_SetItemString(all, "write_through", Py_True) ? -1 : pythons_own[TEXT](file, args, all);
+    Py_XDECREF(all);
+    return status;
+}
+
+static int init(int kind, PyObject *file, PyObject *args, PyObject *keywords) {
+    /* All interpreters share the slot, but not the list or its GIL. */
+    if (PyInterpreterState_Get() != watcher) return pythons_own[kind](file, args, keywords);
+    Py_ssize_t count = PyTuple_GET_SIZE(args);
+    PyObject *beneath = count      ? PyTuple_GET_ITEM(args, 0)
+                        : keywords ? PyDict_GetItemString(keywords, kind ? "raw" : "buffer")
+                                   : NULL;
+    if (kind == TEXT && count < 6 && is_flushed_last(beneath))
+        return init_writing_through(file, args, keywords) ?: note(file);
+    forget_last_flush(file);
+    if (pythons_own[kind](file, args, keywords)) return -1;
+    if (kind != TEXT) flush_last(file, bases[kind], beneath);
+    return note(file);
+}
+
+static void dealloc(PyObject *file) {
+    forget_last_flush(file);
+    pythons_dealloc(file);
+}
+
 #define WRAPPER(kind)                                                            \
     static int init_##kind(PyObject *file, PyObject *args, PyObject *keywords) { \
-        return pythons_own[kind](file, args, keywords) ?: note(file);            \
+        return init(kind, file, args, keywords);                                 \
     }
 WRAPPER(0)
 WRAPPER(1)
@@ -54,6 +82,11 @@ static PyObject *py_note_files(PyObject *module, ARGUMENTS) {
     PyWrapperDescrObject *wrapper = (PyWrapperDescrObject *)method;
     pythons_own[kind] = (initproc)wrapper->d_wrapped;
     wrapper->d_wrapped = (void *)wrappers[kind];
+    bases[kind] = PyDescr_TYPE(method);
+    if (kind != TEXT) {
+        pythons_dealloc = bases[kind]->tp_dealloc; /* Both kinds have the same. */
+        bases[kind]->tp_dealloc = dealloc;
+    }
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(classes); i++) {
         PyTypeObject *cls = (PyTypeObject *)PyList_GET_ITEM(classes, i);
         if (PyType_Check(cls) && cls->tp_init == pythons_own[kind]) cls->tp_init = wrappers[kind];
