@@ -1,6 +1,7 @@
 """PyTorch leaves marks on the objects that it reads or compiles. A command must mean the same with them."""
 
 import pytest
+import torch
 
 import oarlock
 from tests.codec.scripts import run
@@ -65,3 +66,13 @@ def test_a_method_under_a_librarys_decorator_is_compiled_and_sees_its_globals_ch
             """,
             s=session,
         )
+
+
+@pytest.mark.parametrize("view", [lambda whole: whole[1:], torch.Tensor.detach, torch.Tensor.numpy])
+def test_a_variable_that_shares_memory_with_a_classs_tensor_is_refused(torch_session, view):
+    class Model:
+        table = torch.zeros(4)
+
+    part = view(Model.table)
+    with pytest.raises(TypeError, match=r"'part' and in .*Model\.table.*separate objects"):
+        torch_session.send(lambda: (Model, part))

@@ -17,7 +17,7 @@
 
 A variable that is a fresh copy and data that belongs to the worker cannot both be kept for one object. That fix was undone.
 
-**Still open.** An object that holds only numbers and text is not refused, since parsed options and `Mode.TRAIN` are such objects. Nor is the copy that an earlier class's methods already have, or an earlier definition of the same class.
+**Left open in 0.8.0,** for [a later rule](one-object-or-a-refusal.md). An object that holds only numbers and text is not refused, since parsed options and `Mode.TRAIN` are such objects. Nor is the copy that an earlier class's methods already have, or an earlier definition of the same class.
 A second independent check, run by a model, added a class's view of a global array, two classes of one factory, and an object that was put into a class's data after it was sent.
 It also found that NumPy's generators passed, and that UUIDs and pydantic's inherited `model_config` were refused, which has been mended.
 That exemption also passes a mutable object that has its own `__hash__`.
@@ -25,4 +25,4 @@ Having workers detect a write to either copy was not tried.
 
 **Cost.** Programs that only read such an object are refused too.
 
-**Tests.** tests/codec/test_aliases.py, where `test_any_object_that_a_class_shares_arrives_as_one` is an expected failure.
+**Tests.** tests/codec/test_aliases.py.

@@ -138,7 +138,8 @@ def _held_in(uid: bytes, attribute: str) -> set[int]:
 
 def refusal(variable: str, value: Any, places: list[Place]) -> TypeError:
     owners: list[Any] = [registry.by_uid[each.uid].existing() for each in places]
-    names = sorted({f"{cls.__qualname__}.{each.attribute}" for cls, each in zip(owners, places, strict=True)})
+    pairs = {each[:2]: cls for cls, each in zip(owners, places, strict=True)}
+    names = sorted(f"{cls.__qualname__}.{attribute}" for (_, attribute), cls in pairs.items())
     first = f"the variable {variable!r} and in " if variable else ""
     return TypeError(
         f"one {type(value).__name__} is in {first}{' and '.join(names)}, and would "

@@ -83,6 +83,10 @@ class ClassRecord:
         """On the class's owner, by attribute, the positions of the containers that workers remember."""
         self.objects: dict[int, str] = {}
         """On the class's owner, by id, the attribute in which it last held each mutable object."""
+        self.sharers: list[str] = []
+        self.simple: set[int] = set()
+        self.bounds: Any = None
+        """The attributes that held any; the ids of those that constants.py keeps as one; where arrays lay."""
         self.is_controllers = False
         """Whether a command has brought it."""
         self.is_used = False
