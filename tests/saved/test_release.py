@@ -79,6 +79,7 @@ def test_only_what_a_silent_supervisor_keeps_is_shown_and_freed(agents):
         assert "silent" not in command("status", hosts)[1]
         lost.process.send_signal(signal.SIGSTOP)
         until(lambda: command("status", hosts)[1].count("(silent)") == 2, PATIENCE_S)
+        assert "freed 0" in command("release", hosts, "")[1]
         (line,) = (each for each in command("status", hosts)[1].splitlines() if stranded._terms.id in each)
         assert "trainer" in line and f":{lost.process.pid}#" in line
         assert len(json.loads(command("status", hosts, "--json")[1])["hosts"][0]["saved"]["listed"]) == 2
