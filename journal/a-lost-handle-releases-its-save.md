@@ -17,6 +17,6 @@ Two cycles of the runtime's own had to go, since an idle program may never colle
 
 **At exit,** saves that are not kept are released after the last exit handler, since any of those may pickle one. A finalizer in the later teardown cannot: pickling a `Saved` there already failed, as imports no longer work. If a daemon thread tries in between, pickling raises.
 
-**What is left.** A cancelled task that the program keeps also keeps its traceback, and so its future. An error that is in a cycle keeps its frames until the next collection. A program that is killed leaves its saves to `ttl_s`.
+**What is left.** A cancelled task that the program keeps also keeps its traceback, and so its future. An error that is in a cycle keeps its frames until the next collection, as does a cancelled `asyncio.shield` from Python 3.12. A program that is killed leaves its saves to `ttl_s`.
 
 **Checks.** `tests/saved/test_lost_handles.py`. Ctrl-C at each of the 155 calls and returns of `save(ref).result()` left a value only when the caller had its handle.

@@ -93,6 +93,8 @@ async def give_up(session, gate, way):
 @pytest.mark.parametrize("way", LOSSES)
 def test_a_save_that_was_given_up_lasts_only_while_its_future_does(saver, gate, way):
     futures = asyncio.run(give_up(saver, gate, way))
+    if way == "shield":
+        gc.collect()  # From Python 3.12, it leaves a cycle of its own around any awaitable.
     saver.settle(1, left=1)
     futures.clear()
     saver.settle(2, left=0)
@@ -150,7 +152,7 @@ def test_dropping_what_result_has_returned_frees_nothing(saver):
 
 
 START = """
-import asyncio, atexit, os, pickle, sys, time, oarlock
+import asyncio, atexit, os, pickle, sys, time, warnings, oarlock
 atexit.register(lambda: globals().get("at_exit", bool)())
 with oarlock.Session(1, hosts=sys.argv[1:]) as session:
     future = session.save(session.put(7))
@@ -172,6 +174,7 @@ def test_a_save_whose_program_is_interrupted_before_it_reads_the_handle_is_relea
     [
         "at_exit = lambda: print(pickle.dumps(future.result()).hex())",
         """
+warnings.simplefilter("ignore")
 reader, writer = os.pipe()
 if not os.fork():
     os.close(writer), os.read(reader, 1)
