@@ -59,10 +59,9 @@ def test_a_method_under_a_librarys_decorator_is_compiled_and_sees_its_globals_ch
                 def forward(self, x): return scaled(x * GAIN + SHIFT)
             def use(net, _): return net(torch.ones(1)).item()
             net = s.call(lambda: torch.compile(Net(), backend="eager", fullgraph={fullgraph}))
-            streams = [s] if {fullgraph} else [s, s.stream()]
-            for stream in streams:
+            for _ in range(2):
                 for GAIN, SHIFT[0], TABLE["scale"] in ((1, 0, 1), (2, 0, 1), (2, 5, 1), (2, 5, 3)):
-                    assert stream.call(use, net, Net).get() == use(Net(), None)
+                    assert s.call(use, net, Net).get() == use(Net(), None)
             """,
             s=session,
         )

@@ -83,11 +83,11 @@ def test_each_command_computes_with_its_own_globals(session, script, name):
         assert session.call(script[name]).gather() == [expected] * 2
 
 
-def test_a_kept_compiled_module_sees_changes_on_any_stream(session, script):
+def test_a_kept_compiled_module_sees_changes(session, script):
     net = session.call(script["build"])
-    for stream in (session, session.stream()):
+    for _ in range(2):
         for expected in changes(script):
-            assert stream.call(script["use"], net, script["Net"]).gather() == [expected] * 2
+            assert session.call(script["use"], net, script["Net"]).gather() == [expected] * 2
 
 
 def test_an_object_that_is_only_a_ref_is_compiled_and_sees_changes(session, script):
@@ -96,16 +96,16 @@ def test_an_object_that_is_only_a_ref_is_compiled_and_sees_changes(session, scri
         assert session.call(script["use_run"], run, script["Plain"]).gather() == [expected] * 2
 
 
-def test_a_compiled_local_module_sees_its_closure_change_on_any_stream(session, script):
+def test_a_compiled_local_module_sees_its_closure_change(session, script):
     exec(textwrap.dedent(LOCAL), script)
     cls, set_scale = script["make"]()
     net = session.call(lambda cls: __import__("torch").compile(cls(), backend="eager"), cls)
-    for scale, stream in enumerate([session, session.stream()] * 3):
+    for scale in range(6):
         set_scale(scale)
-        assert stream.call(script["use"], net, cls).gather() == [scale] * 2
+        assert session.call(script["use"], net, cls).gather() == [scale] * 2
 
 
-def test_another_stream_does_not_replace_a_running_functions_globals(session, script, tmp_path):
+def test_a_later_call_does_not_replace_a_running_functions_globals(session, script, tmp_path):
     started, resume = tmp_path / "started", tmp_path / "resume"
 
     def wait():
@@ -116,7 +116,7 @@ def test_another_stream_does_not_replace_a_running_functions_globals(session, sc
     slow = session.on(0).call(script["act_after"], wait, script["Net"])
     until(started.exists)
     script.update(SCALE=2, GAIN=3)
-    later = session.stream().call(script["act_after"], int, script["Net"])
+    later = session.call(script["act_after"], int, script["Net"])
     with pytest.raises(TimeoutError):
         later.get(timeout_s=0.2)
     resume.touch()
@@ -158,29 +158,28 @@ FORWARDING = """
 
 
 @pytest.mark.parametrize("target", ["cls()", "cls().forward", "lambda x, net=cls(): net(x)"])
-def test_a_method_with_a_closure_compiles_to_one_graph_beside_another_stream(script, tmp_path, target):
+def test_a_method_with_a_closure_compiles_to_one_graph(script, tmp_path, target):
     exec(textwrap.dedent(FORWARDING) + f"def build(cls): return compiled({target})", script)
     gate = Gate(tmp_path / "gate")
     cls, run = script["make"](gains := [1, 0, torch.ones(1)]), script["run_around"]
     with oarlock.Session(1, stall_timeout_s=120) as session:
-        (other := session.stream()).call(int).get()
         net = session.call(script["build"], cls)
-        for index, stream in enumerate([session, other, other, session]):
+        for index in range(4):
             gains[:] = index % 2 + 1, index // 2, torch.full((1,), index + 1.0)
-            assert stream.call(run, net, cls).get() == run(cls(), cls)
+            assert session.call(run, net, cls).get() == run(cls(), cls)
         graphs = session.call(script["compilations"]).get()
         slow, old = session.call(run, net, cls, gate.wait), run(cls(), cls)
         until(lambda: gate.reached)
         gains[2] = torch.full((1,), 100.0)
-        later = held_back(other.call, run, net, cls)
+        later = held_back(session.call, run, net, cls)
         gate.open()
         assert (slow.get(), *later.result()) == (old, run(cls(), cls))
         assert session.call(script["compilations"]).get() == graphs
         twin = script["make"]([3, 4, torch.ones(1)])
-        assert other.call(run, other.call(script["build"], twin), twin).get() == (7, 7)
+        assert session.call(run, session.call(script["build"], twin), twin).get() == (7, 7)
 
 
-def test_a_compiled_method_assigns_its_closure_beside_another_stream(script):
+def test_a_compiled_method_assigns_its_closure(script):
     def make(total):
         class Adder(torch.nn.Module):
             def forward(self, x):
@@ -198,10 +197,9 @@ def test_a_compiled_method_assigns_its_closure_beside_another_stream(script):
 
     cls = make(torch.ones(1))
     with oarlock.Session(1, stall_timeout_s=120) as session:
-        other = session.stream()
-        net = other.call(script["compiled"], other.call(cls))
-        for stream in (session, other, session):
-            assert stream.call(add_twice, net, cls).get() == ([2, 3], 3)
+        net = session.call(script["compiled"], session.call(cls))
+        for _ in range(3):
+            assert session.call(add_twice, net, cls).get() == ([2, 3], 3)
 
 
 def assert_each_slope_is_seen(call, body, calls):

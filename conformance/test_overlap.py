@@ -31,22 +31,20 @@ SCRIPT = """
 """
 
 
-def test_steps_run_beside_a_loop_of_the_same_model(caplog):
+def test_steps_run_beside_a_loop_of_the_same_model():
     script = run(SCRIPT)
     cls = script["Model"]
     with oarlock.Session(1, command_timeout_s=60) as session:
         model = session.call(cls, script["Config"]())
         loop = session.stream().call(cls.loop, model)
-        assert "overlap" not in caplog.text
         assert [session.call(script["step"], model, x).get() for x in (1, 2)] == [1, 2]
         session.send(cls.stop, model)
         assert loop.get() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they share their globals, for torch.compile")
-def test_a_global_that_only_the_commands_function_reads_is_no_change_to_its_model(caplog):
+@pytest.mark.xfail(strict=True, raises=oarlock.Refused, reason="they share their globals, for torch.compile")
+def test_a_global_that_only_the_commands_function_reads_is_no_change_to_its_model():
     script = run(SCRIPT, batch=[1])
     with oarlock.Session(1) as session:
         for stream in (session, session.stream()):
             assert stream.call(eval("lambda: Model and batch", script)).get() == [1]
-    assert "overlap" not in caplog.text

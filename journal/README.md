@@ -29,6 +29,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [How `recover()` knows that it is between steps](recover-knows-whether-it-is-between-steps.md) | `step()` blocks mark the steps, and the workers say which other commands moved messages. |
 | [Telling a bad step from half a swap](a-bad-step-or-half-a-swap.md) | Each message lists its sender's new failures, and the receiver judges them. |
 | [Three rules for bare calls](three-rules-for-bare-calls.md) | A call in no block fails on all or ends the generation, keeps its values, and waits for a step. They replace the telling of other streams, and `recover()`'s doubts. |
+| [Shared state is fixed once streams overlap](shared-state-is-fixed.md) | A change to a script's class is refused beside a second stream or a depth, in place of running alone. |
 | [State that no runtime can see](state-that-no-runtime-can-see.md) | Five pairs of programs, one right and one wrong, that give the runtime the same bytes. |
 | [Communication belongs to a running command](communication-belongs-to-a-command.md) | A thread or task needs its command's permit, which expires with that command. |
 | [A signal's handler waits for its collective](a-handler-waits-for-its-collective.md) | So it never sees a half-written array. |

@@ -62,7 +62,6 @@ A route calls Python only for a command's first value, so it raises the mark its
 
 A coroutine's call waits on its stream's thread, where the step's next call may be behind it. So it lets the calls of that step pass, and all else keeps its order.
 A step may be waiting for the very call that waits for it, so that gives up after 5 s, not counting time in which the stream has no room.
-A call that must run alone, since it brings a class's variables, already keeps the step out. It has the rest of that step refused.
 
 ## Cost
 

@@ -14,7 +14,6 @@ import pytest
 import oarlock
 from tests.codec.scripts import run
 from tests.codec.test_namespaces import Unpickled
-from tests.support.held_back import held_back
 from tests.support.processes import until
 
 
@@ -130,19 +129,6 @@ def test_a_function_means_the_same_once_a_class_holds_it(session):
     )
 
 
-def test_a_scatter_brings_globals_that_a_late_stream_has_replaced(session, gate):
-    script = run("GAIN = 1\nclass Layer:\n def gain(self): return GAIN")
-    late, layer = session.stream(), script["Layer"]
-    late.send(gate.wait)
-    late.send(layer)
-    script["GAIN"] = 2
-    scattered = held_back(session.scatter, [layer(), layer()])
-    gate.open()
-    scattered.result()
-    session.sync()
-    assert session.call(lambda each: each.gain(), session.scatter([layer(), layer()])).gather() == [2, 2]
-
-
 def test_a_method_of_a_class_in_use_is_refused_if_one_of_its_globals_cannot_travel(session):
     script = run("""
         GUARD = None
@@ -201,11 +187,10 @@ def test_a_method_that_uses_a_ref_which_its_rank_lacks_raises(session):
 @pytest.mark.parametrize("place", ["WEIGHTS", "Layer.weights"])
 def test_every_rank_waits_for_another_streams_ref_in_a_class(session, gate, route, place):
     script = run("WEIGHTS = 0\nclass Layer:\n weights = 0\n def total(self): return self.weights + WEIGHTS")
-    layer = session.call(script["Layer"])
     script |= {"s": session, "loading": session.stream().call(lambda wait: wait() or 7, gate.wait)}
     until(lambda: gate.reached)
     exec(f"{place} = loading\ns.{route}", script)
-    total = session.call(lambda each: each.total(), layer)
+    total = session.call(script["Layer"]().total)
     with pytest.raises(TimeoutError):
         total.get(timeout_s=0.3)
     gate.open()
@@ -222,7 +207,7 @@ def test_a_classs_constant_is_one_object_with_an_argument_a_global_and_a_default
             def is_usual(self, phase=WARM): return phase is self.WARM
         RATES = {Phase.OTHERS["cold"]: 3}
         def f(phase): return phase is Phase.WARM, RATES.get(Phase.OTHERS["cold"]), Phase().is_usual()
-        for stream in (s, s, s.stream()):
+        for stream in (s, s, s):
             assert stream.call(f, Phase.WARM).gather() == [(True, 3, True)] * 2
         """,
         s=session,

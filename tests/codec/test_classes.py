@@ -155,24 +155,25 @@ def test_a_class_that_a_worker_made_comes_back_and_goes_out_as_itself(session):
     assert session.call(made.g).gather() == [3, 3]
 
 
-def test_a_later_session_and_another_stream_get_the_class_as_it_is_now(session):
-    run(
-        """
-        class A:
-            n, gone, weights = 0, 1, s.put(5)
-            @classmethod
-            def add(cls):
-                cls.n += 1
-                return cls.n, hasattr(cls, "gone"), cls.weights
-        assert s.call(A.add).get() == (1, True, 5)
-        assert s.stream().call(A.add).get() == (2, True, 5)
-        del A.gone
-        with oarlock.Session(1) as later:
-            A.weights = later.put(6)
-            assert later.call(A.add).get() == (1, False, 6)
-        """,
-        s=session,
-    )
+def test_a_later_session_and_another_stream_get_the_class_as_it_is_now():
+    with oarlock.Session(2) as session:
+        run(
+            """
+            class A:
+                n, gone, weights = 0, 1, s.put(5)
+                @classmethod
+                def add(cls):
+                    cls.n += 1
+                    return cls.n, hasattr(cls, "gone"), cls.weights
+            assert s.call(A.add).get() == (1, True, 5)
+            assert s.stream().call(A.add).get() == (2, True, 5)
+            del A.gone
+            with oarlock.Session(1) as later:
+                A.weights = later.put(6)
+                assert later.call(A.add).get() == (1, False, 6)
+            """,
+            s=session,
+        )
 
 
 def test_a_methods_global_may_be_a_ref_that_only_some_workers_hold(session):

@@ -1,7 +1,6 @@
-"""A command's methods read the variables that it captured, whatever other streams run meanwhile."""
+"""A command's methods read the variables that it captured."""
 
 import gc
-import inspect
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -53,27 +52,6 @@ def session():
         yield opened
 
 
-@pytest.fixture(scope="module")
-def other(session):
-    return session.stream()
-
-
-@pytest.mark.parametrize("method", ["read", "read_later"])
-def test_another_stream_does_not_replace_the_globals_of_a_running_method(session, other, gate, method):
-    script = run(SCRIPT)
-    cls, relu = script["Layer"], script["relu"]
-    layer = session.call(cls)
-    slow = session.on(0).call(getattr(cls, method), layer, relu, gate.wait)
-    until(lambda: gate.reached)
-    script["SCALE"] = 2
-    later = other.call(cls.read, layer, relu)
-    other.on(1).call(int).get()
-    gate.open()
-    assert later.gather() == [(True, 2, [0])] * 2
-    assert slow.get() == (True, 1, [0])
-    assert session.call(lambda layer: layer.read(None)[1], layer).gather() == [2, 2]
-
-
 LOCAL = """
     import asyncio, functools, inspect
     def traced(function):
@@ -113,31 +91,28 @@ LOCAL = """
 
 
 @pytest.mark.parametrize("method", ["read", "read_later", "read_traced"])
-@pytest.mark.parametrize("is_shared_already", [False, True])
-def test_another_stream_does_not_replace_the_closure_or_defaults_of_a_running_method(
-    session, other, gate, method, is_shared_already
-):
+def test_a_later_call_does_not_replace_the_closure_or_defaults_of_a_running_method(session, gate, method):
     cls, relu, set_scale = run(LOCAL)["make"]()
-    layer = (other if is_shared_already else session).call(cls)
+    layer = session.call(cls)
     slow = session.on(0).call(getattr(cls, method), layer, relu, gate.wait)
     until(lambda: gate.reached)
     set_scale(2)
-    later = other.call(cls.read, layer, relu)
-    other.on(1).call(int).get()
+    later = session.call(cls.read, layer, relu)
+    session.on(1).call(int).get()
     gate.open()
     assert later.gather() == [(True, 2, [0], 1)] * 2
     assert slow.get() == (True, 1, [0], 1)
     assert session.call(lambda layer: (layer.scale(), layer.calls()), layer).gather() == [(2, 1)] * 2
 
 
-def test_a_method_that_several_streams_use_can_be_inspected_changed_and_returned(session, other):
+def test_a_method_can_be_inspected_changed_and_returned(session):
     script = run(LOCAL)
     cls, relu, _ = script["make"]()
-    for cls.extra, stream in enumerate((session, other, session, other)):
-        assert stream.call(script["describe"], cls).get() == script["describe"](cls)
-        assert stream.call(cls().read, relu).get() == (True, 1, [0], 1)
-        assert stream.call(lambda cls: cls.calls, cls).get()(None) == 0
-        assert type(stream.call(cls).get()) is cls
+    for cls.extra in range(4):
+        assert session.call(script["describe"], cls).get() == script["describe"](cls)
+        assert session.call(cls().read, relu).get() == (True, 1, [0], 1)
+        assert session.call(lambda cls: cls.calls, cls).get()(None) == 0
+        assert type(session.call(cls).get()) is cls
 
 
 def test_a_stream_that_opens_while_a_command_runs_sees_its_globals(gate):
@@ -157,55 +132,31 @@ def test_a_stream_that_opens_while_a_command_runs_sees_its_globals(gate):
         assert slow.get() == "new"
 
 
-def test_assignments_to_globals_are_seen_on_several_streams(session, other):
+def test_assignments_to_globals_are_seen(session):
     script = run(SCRIPT)
     cls = script["Layer"]
     layer = session.call(cls)
     layer.get()
-    assert other.call(script["rescale"], layer).get()[1] == 9
+    assert session.call(script["rescale"], layer).get()[1] == 9
     script = run(SCRIPT)
-    for stream in (session, other):
-        assert stream.call(script["Layer"].count, None).get() == (1, 7)
+    for _ in range(2):
+        assert session.call(script["Layer"].count, None).get() == (1, 7)
 
 
-@pytest.mark.parametrize("method", ["count", "count_later"])
-def test_another_stream_does_not_undo_a_running_methods_assignment(session, other, gate, method):
-    script = run("""
-        CALLS = 0
-        class Counter:
-            def count(self, wait=int):
-                global CALLS
-                CALLS += 1
-                wait()
-                return CALLS
-            async def count_later(self, wait): return Counter.count(self, wait)
-            def read(self, wait=int): return wait() or CALLS
-    """)
-    cls = script["Counter"]
-    slow = session.on(0).call(getattr(cls, method), None, gate.wait)
-    until(lambda: gate.reached)
-    later = [other.on(0).call(each, None) for each in (cls.read, cls.count, cls.read)]
-    other.on(1).call(int).get()
-    gate.open()
-    assert [each.get() for each in (slow, *later)] == [1, 0, 1, 0]
-    script["CALLS"] = 10
-    assert [stream.call(cls.count, None).gather() for stream in (other, session)] == [[11, 11]] * 2
-
-
-def test_a_subset_restores_a_global_that_another_stream_changed(session, other):
+def test_a_subset_restores_a_global_that_a_call_for_all_changed(session):
     script = run("""
         SCALE = 1
         class Layer:
             def scale(self): return SCALE
     """)
     scale, layer = script["Layer"].scale, session.call(script["Layer"])
-    for script["SCALE"], target in ((1, session.on(0)), (2, other), (1, session.on(0))):
+    for script["SCALE"], target in ((1, session.on(0)), (2, session), (1, session.on(0))):
         target.call(scale, layer).gather()
         session.sync()
     assert session.call(lambda layer: layer.scale(), layer).gather() == [1, 1]
 
 
-def test_two_local_classes_share_a_variable_of_the_function_that_made_them(session, other):
+def test_two_local_classes_share_a_variable_of_the_function_that_made_them(session):
     writer, reader = run("""
         def make(count):
             class Writer:
@@ -216,34 +167,34 @@ def test_two_local_classes_share_a_variable_of_the_function_that_made_them(sessi
                 def read(self): return count
             return Writer, Reader
     """)["make"](5)
-    for stream in (session, other):
-        pair = stream.call(lambda *classes: [cls() for cls in classes], writer, reader)
+    for _ in range(2):
+        pair = session.call(lambda *classes: [cls() for cls in classes], writer, reader)
         for expected in (6, 7):
-            assert stream.call(lambda pair: pair[0].add() or pair[1].read(), pair).gather() == [expected] * 2
+            assert session.call(lambda pair: pair[0].add() or pair[1].read(), pair).gather() == [expected] * 2
 
 
-def test_a_builtin_is_no_longer_hidden_once_the_script_deletes_its_global(session, other):
+def test_a_builtin_is_no_longer_hidden_once_the_script_deletes_its_global(session):
     script = run("""
         class Layer:
             def size(self): return abs(-2)
     """)
     cls = script["Layer"]
-    for cls.version, stream in enumerate((session, other)):
+    for cls.version in range(2):
         script["abs"] = str
         assert session.call(cls.size, None).get() == "-2"
         del script["abs"]
         cls.version += 10
-        assert stream.call(cls.size, None).get() == 2
+        assert session.call(cls.size, None).get() == 2
 
 
-def test_a_method_whose_code_is_replaced_in_place_runs_the_new_code(session, other):
+def test_a_method_whose_code_is_replaced_in_place_runs_the_new_code(session):
     cls = run("""
         class Layer:
             def size(self, seen=[]): return 0
     """)["Layer"]
-    for number, stream in enumerate((session, session, other, session, other)):
+    for number in range(5):
         cls.size.__code__ = eval(f"lambda self, seen: {number}").__code__
-        assert stream.call(cls.size, None).get() == number
+        assert session.call(cls.size, None).get() == number
 
 
 def test_code_that_is_replaced_inside_a_descriptor_runs_too(session):
@@ -260,46 +211,6 @@ def test_code_that_is_replaced_inside_a_descriptor_runs_too(session):
             ).get()
             assert got == [1] * changed + [0] * (4 - changed)
             function.__code__ = (lambda _: 1).__code__
-
-
-@pytest.mark.parametrize("opened", ["before the class", "after it"])
-def test_a_second_stream_hides_none_of_a_methods_parameters(opened):
-    sizes = [1]
-
-    class Model:
-        def step(self, x, dtype=float, *, sizes=sizes):
-            return opened
-
-    def describe(model):
-        return inspect.getfullargspec(model.step), str(inspect.signature(model.step))
-
-    with oarlock.Session(1) as session:
-        if opened == "after it":
-            session.call(Model).get()
-        (other := session.stream()).call(int).get()
-        for stream in (other, session, other):
-            sizes.append(2)
-            assert stream.call(describe, Model()).get() == describe(Model())
-
-
-def test_a_second_stream_leaves_the_parameters_in_the_code_of_a_method_with_a_closure():
-    sizes = [1]
-
-    class Model:
-        def step(self, x, /, y=2, *more, z=3, **others):
-            return x, y, more, z, others, len(sizes)
-
-    def describe():
-        code, step = Model.step.__code__, Model().step
-        named = code.co_varnames[: code.co_argcount + 1]
-        return named, code.co_posonlyargcount, Model.step.__defaults__, step(0), step(0, 1, 2, x=4, z=5)
-
-    with oarlock.Session(1) as session:
-        (other := session.stream()).call(int).get()
-        for number, stream in enumerate((other, session, other)):
-            assert stream.call(describe).get() == describe()
-            sizes.append(0)
-            Model.step.__defaults__ = (number,)
 
 
 REPLACED = """
@@ -356,8 +267,8 @@ def test_a_closure_that_a_decorated_method_made_sees_later_changes(session):
             def __init__(self): self.hook = lambda: GAIN
         GAIN = 1
         layer = s.call(Layer)
-        for GAIN, stream in ((2, s), (3, s.stream())):
-            assert stream.call(lambda layer, _: layer.hook(), layer, Layer).get() == GAIN
+        for GAIN in (2, 3):
+            assert s.call(lambda layer, _: layer.hook(), layer, Layer).get() == GAIN
         """,
         s=session,
     )

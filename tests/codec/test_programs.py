@@ -24,7 +24,7 @@ class Generator:
         self.functions, self.classes = [], []
         self.is_local = seed % 2 == 1
         self.rebind = "nonlocal" if self.is_local else "global"
-        self.has_streams = seed % 4 > 1
+        self.is_slow = seed % 4 > 1
 
     def number(self, *extra):
         pick = self.random.choice
@@ -46,9 +46,7 @@ class Generator:
             [],
             [],
         ]
-        # Streams share a global that code assigns, as threads do.
-        effects = effects[self.has_streams and not self.is_local :]
-        pause = ["sleep(1e-4)"] * self.has_streams
+        pause = ["sleep(1e-4)"] * self.is_slow
         lines = [*self.random.choice(effects), *pause, f"return {self.number(*extra)}"]
         return "".join(f"{' ' * indent}{line}\n" for line in lines)
 
@@ -152,23 +150,21 @@ def session(request):
         yield opened
 
 
-def check(streams, seed):
+def check(session, seed):
     generator = Generator(seed)
     program, pick = generator.program(), generator.random.choice
-    steps, live = start(program, streams[0].call)
-    streams[0].sync()
-    streams = streams if generator.has_streams else streams[:1]
+    steps, live = start(program, session.call)
+    session.sync()
     for step, (change, call) in enumerate(steps):
         change()
-        targets = [pick([each, each.on(0), each.on(1)]) for each in generator.random.choices(streams, k=USES)]
+        targets = [pick([session, session.on(0), session.on(1)]) for _ in range(USES)]
         with ThreadPoolExecutor(pick([1, 3])) as threads:
             refs = threads.map(lambda to, call=call: to.call(*call(live)), targets)
         got = [each for ref in refs for each in ref.gather()]
         assert got == [in_plain_python(program, step)] * len(got), f"seed {seed}, step {step}:\n{program}"
-        streams[0].sync()  # A subset's command also changes the other rank, which its reply does not await.
+        session.sync()  # A subset's command also changes the other rank, which its reply does not await.
 
 
 def test_generated_scripts_mean_what_they_do_in_plain_python(session):
-    streams = [session, session.stream(), session.stream()]
     with ThreadPoolExecutor(3) as threads:
-        list(threads.map(lambda seed: check(streams, seed), rig.seeds(40)))
+        list(threads.map(lambda seed: check(session, seed), rig.seeds(40)))

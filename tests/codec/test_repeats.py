@@ -219,13 +219,13 @@ def test_a_value_that_another_thread_set_only_briefly_is_not_kept(session, monke
     assert warm(lambda: session.call(script["f"])) == 1
 
 
-def test_a_ref_is_still_checked_and_waited_for(session, gate):
-    script, ref = run("f = lambda x: x"), session.put(1)
-    assert warm(lambda: session.call(script["f"], [ref])) == [1]
+def test_a_ref_is_still_checked_and_waited_for(local, gate):
+    script, ref = run("f = lambda x: x"), local.put(1)
+    assert warm(lambda: local.call(script["f"], [ref])) == [1]
     with pytest.raises(ValueError, match="do not hold"):
-        session.call(script["f"], [session.on(0).put(1)])
-    (other := session.stream()).send(gate.wait)
-    late = session.call(script["f"], [other.call(abs, -2)])
+        local.call(script["f"], [local.on(0).put(1)])
+    (other := local.stream()).send(gate.wait)
+    late = local.call(script["f"], [other.call(abs, -2)])
     gate.open()
     assert late.get() == [2]
 

@@ -1,12 +1,12 @@
-"""What streams share changes only between commands, so a command sees one version of it on every rank."""
+"""What streams share is fixed once they overlap, so a command sees one version of it on every rank."""
 
 import asyncio
 import gc
 import importlib
+import itertools
 import random
 import sys
 import textwrap
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,7 +83,7 @@ def traffic(script, streams, objects, seed):
 
 @pytest.mark.parametrize("callers", ["one thread", "threads", "tasks"])
 @pytest.mark.parametrize("seed", range(2))
-def test_every_sum_is_of_one_version_whatever_changes_on_other_streams(callers, seed):
+def test_every_sum_is_of_one_version_whatever_other_callers_change(callers, seed):
     def issue(calls):
         refs = [(name, getattr(target, name)(*args)) for target, name, *args in calls]
         return [ref for name, ref in refs if name == "call"]
@@ -101,7 +101,7 @@ def test_every_sum_is_of_one_version_whatever_changes_on_other_streams(callers, 
     script = run(VERSIONS)
     with oarlock.Session(3) as session, ThreadPoolExecutor(3) as pool:
         objects = session.put([script["Model"](), script["Mutable"]()])
-        streams = [session, session.stream(), session.stream()]
+        streams = [session]
         plans = [traffic(script, streams, objects, 3 * seed + each) for each in range(3)]
         if callers == "tasks":
             issued = asyncio.run(issue_from_tasks())
@@ -127,21 +127,19 @@ def test_a_class_that_changes_while_a_call_is_captured_gives_all_ranks_one_versi
 
 
 @pytest.mark.parametrize("change", [0, 2])
-def test_ctrl_c_never_lets_a_change_pass_without_its_barrier(change):
+def test_ctrl_c_never_lets_a_change_reach_only_some_ranks(change):
     source = """
         from tests.codec.test_shared_state import VERSIONS, run
-        import logging
-        logging.disable()
         script, stride = run(VERSIONS), 5 if int(sys.argv[1]) else 41
         with oarlock.Session(2) as session:
-            other, objects = session.stream(), session.put([script["Model"]()])
+            objects = session.put([script["Model"]()])
             for turn in rounds():
                 steps = []
                 script["CHANGES"][int(sys.argv[1])](turn)
                 for issue in (interrupted, lambda call: call()):
                     session.on(1).send(time.sleep, 0.003)
                     steps.append(session.call(script["step"], objects))
-                    issue(lambda: other.send(script["Model"]))
+                    issue(lambda: session.send(script["Model"]))
                 steps.append(session.call(script["step"], objects))
                 (_,), (_,), (last,) = (set.union(*each.gather(20)) for each in steps)
                 assert max(last) == 2 * turn
@@ -189,62 +187,52 @@ def script(request):
 
 
 @pytest.fixture(scope="module")
-def streams():
+def session():
     with oarlock.Session(1) as session:
-        yield session, session.stream()
+        yield session
 
 
-def test_a_command_that_cannot_be_unpickled_leaves_no_variable_half_filled(streams, script):
-    session, other = streams
+def test_a_command_that_cannot_be_unpickled_leaves_no_variable_half_filled(session, script):
     layer = session.call(script["Layer"])
     script["change"]("new", Unpickled(len))
     with pytest.raises(oarlock.CommandError, match="takes exactly one argument"):
         session.call(len, script["TABLE"]).get()
-    assert other.call(lambda layer: next(layer.words()), layer).get() == {"old"}
+    assert session.call(lambda layer: next(layer.words()), layer).get() == {"old"}
 
 
-def test_a_method_that_runs_during_unpickling_sees_its_commands_values(streams, script):
-    for word, stream in zip("ab", streams, strict=True):
+def test_a_method_that_runs_during_unpickling_sees_its_commands_values(session, script):
+    for word in "ab":
         script["change"](word)
-        assert stream.call(getattr, script["Restored"](), "seen").get() == (word, word)
+        assert session.call(getattr, script["Restored"](), "seen").get() == (word, word)
 
 
-def test_a_generator_reads_the_closure_of_the_command_that_resumes_it(streams, gate):
-    (session, other), word = streams, "old"
+def test_a_generator_reads_the_closure_of_the_command_that_resumes_it(session):
+    word = "old"
 
     class Model:
         def words(self):
             while True:
                 yield word
 
-    other.call(next, words := session.call(Model().words)).get()
-    session.send(gate.wait)
-    until(lambda: gate.reached)
+    session.call(next, words := session.call(Model().words)).get()
     word = "new"
-    got = held_back(other.call, lambda words, _: next(words), words, Model)
-    gate.open()
-    assert got.result() == ["new"]
+    assert session.call(lambda words, _: next(words), words, Model).get() == "new"
 
 
-def test_each_command_has_its_own_attributes_of_a_function_that_a_class_holds(streams, gate):
+def test_each_command_has_its_own_attributes_of_a_function_that_a_class_holds(session, gate):
     script = run("""
         def gain(wait=int): return wait() or gain.value
         class Tools:
             first = staticmethod(gain)
         gain.value = 1
     """)
-    streams[0].send(script["Tools"])
-    slow = streams[0].call(script["gain"], gate.wait)
+    session.send(script["Tools"])
+    slow = session.call(script["gain"], gate.wait)
     until(lambda: gate.reached)
     script["gain"].value = 2
-    later = held_back(streams[1].call, script["gain"])
+    later = held_back(session.call, script["gain"])
     gate.open()
     assert (slow.get(), later.result()) == (1, [2])
-
-
-def test_a_second_stream_leaves_the_parameters_in_a_methods_code(streams):
-    cls = run("class Model:\n def step(self, x, sizes=[1]): pass")["Model"]
-    assert [each.call(lambda: cls.step.__code__.co_argcount).get() for each in streams] == [3, 3]
 
 
 def sum_beside_a_command_that_names(cls, model, session, other):
@@ -279,46 +267,31 @@ def test_a_change_that_no_worker_could_load_is_still_a_change_once_they_can(chan
     """)
     hidden, cls = file.rename(tmp_path / "hidden"), script["Model"]
     with oarlock.Session(2) as session:
-        other, model = session.stream(), session.call(cls)
+        model = session.call(cls)
         exec(change, script)
         with pytest.raises(oarlock.CommandError, match=name):
-            other.call(id, cls).gather()
+            session.call(id, cls).gather()
         hidden.rename(file)
         session.call(importlib.invalidate_caches).gather()
-        assert sum_beside_a_command_that_names(cls, model, session, other) == 4
-        assert sum_beside_a_command_that_names(cls, model, session, other) == 200
+        assert sum_beside_a_command_that_names(cls, model, session, session) == 4
+        assert sum_beside_a_command_that_names(cls, model, session, session) == 200
     del sys.modules[name]
 
 
-def test_a_change_that_loads_at_its_second_try_mixes_no_sum_before_the_first_is_reported(tmp_path, gate):
+def test_a_change_that_no_worker_could_load_is_not_tried_again_beside_another_stream(tmp_path, gate):
     cls = run("class Model:\n gain = 1\n def scale(self): return self.gain")["Model"]
     with oarlock.Session(2) as session:
-        other, model = session.stream(), session.call(cls)
-        other.on(1).send(gate.wait)
-        cls.gain = Installed(file := tmp_path / "gain")
-        first = other.call(id, cls)
-        session.on(1).send(time.sleep, 0.5)
-        seen = session.call(lambda model: model.scale(), model)
+        model = session.call(cls)
+        session.send(gate.wait)
+        cls.gain = Installed(tmp_path / "gain")
+        first, other = session.call(id, cls), session.stream()
+        again = held_back(other.call, id, cls)
         gate.open()
+        with pytest.raises(oarlock.Refused, match="could not load a change of 'Model'"):
+            again.result()
         with pytest.raises(oarlock.CommandError, match="FileNotFoundError"):
             first.gather()
-        file.write_text("100")
-        other.call(id, cls).gather()
-        assert seen.gather() == [1, 1]
-
-
-@pytest.mark.parametrize("method", ["lambda self: NEW", "lambda self, *, new=1: new"])
-def test_a_new_methods_variable_changes_between_commands_though_its_first_call_failed(method):
-    script = run("class Model:\n def scale(self): return 0", NEW=1)
-    cls = script["Model"]
-    with oarlock.Session(2) as session:
-        other, model = session.stream(), session.call(cls)
-        cls.scale = eval(method, script)
-        with pytest.raises(TypeError, match="cannot pickle"):
-            other.call(cls.scale, threading.Lock())
-        script["NEW"] = 100
-        (cls.scale.__kwdefaults__ or {}).update(new=100)
-        assert sum_beside_a_command_that_names(cls, model, session, other) == 2
+        assert other.call(lambda model: model.scale(), model).gather() == [1, 1]
 
 
 @pytest.mark.parametrize("decorator", ["", "@functools.wraps(lambda: 0)"])
@@ -335,16 +308,16 @@ def test_an_attribute_that_workers_give_a_helper_stays(decorator):
         assert sum_beside_a_command_that_names(cls, model, session, session.stream()) == 200
 
 
-def test_objects_keep_their_closures_when_later_classes_take_the_memory_of_their_own(streams):
+def test_objects_keep_their_closures_when_later_classes_take_the_memory_of_their_own(session):
     def job(number):
         class Job:
             def value(self):
                 return number
 
-        return streams[0].call(eval("lambda cls: cls()", {}), Job)
+        return session.call(eval("lambda cls: cls()", {}), Job)
 
     jobs = [(job(number), gc.collect())[0] for number in range(20)]
-    assert streams[0].call(lambda: [each.value() for each in jobs]).get() == list(range(20))
+    assert session.call(lambda: [each.value() for each in jobs]).get() == list(range(20))
 
 
 def test_a_stream_that_opens_late_is_as_patient_with_a_change_as_the_first(gate):
@@ -375,3 +348,73 @@ def test_a_thread_from_an_earlier_command_does_not_see_a_half_filled_value():
         session.send(script["Layer"]().start)
         script["TABLE"]["seen"] = Unpickled(script["Layer"]().ask_the_thread)
         assert session.call(dict.get, script["TABLE"], "seen").get() == "same"
+
+
+FIXES = {
+    "a second stream": lambda session: session.stream(),
+    "a depth": lambda session: session.stream(depth=1),
+}
+ROUTES = {
+    "call": lambda stream, cls: stream.call(cls),
+    "some ranks": lambda stream, cls: stream.on(1).send(cls),
+    "put": lambda stream, cls: stream.put(cls()),
+    "scatter": lambda stream, cls: stream.scatter([cls(), 0]),
+    "a push": lambda stream, cls: stream.send(id, [cls, np.zeros(1 << 20)]),
+    "aio": lambda stream, cls: asyncio.run(stream.aio.call(cls)),
+    "an aio push": lambda stream, cls: asyncio.run(stream.aio.send(id, [cls, np.zeros(1 << 20)])),
+}
+
+
+@pytest.mark.parametrize("fix", FIXES)
+def test_each_change_is_refused_once_state_is_fixed_and_the_session_lives(fix):
+    with oarlock.Session(2) as session:
+        other = FIXES[fix](session)
+        for change, route, stream in itertools.product(range(7), ROUTES.values(), (session, other)):
+            script = run(VERSIONS)
+            cls = script["Mutable" if change == 5 else "Model"]
+            objects = session.put([cls()])
+            script["CHANGES"][change](1)
+            with pytest.raises(oarlock.Refused, match=r"fixed once a session has.*to a module"):
+                route(stream, cls)
+            (total,) = set.union(*stream.call(script["step"], objects).gather())
+            assert not any(total)
+
+
+@pytest.mark.parametrize("route", ROUTES)
+@pytest.mark.parametrize("fix", FIXES)
+def test_a_mutable_variable_arrives_once_and_constants_any_number_of_times(fix, route):
+    script = run(VERSIONS)
+    with oarlock.Session(2) as session:
+        other = FIXES[fix](session)
+        for stream in [session, other] * 20:
+            ROUTES[route](stream, script["Model"])
+        ROUTES[route](other, script["Mutable"])
+        with pytest.raises(oarlock.Refused, match="fresh copy of the mutable variable"):
+            ROUTES[route](other, script["Mutable"])
+        session.sync()
+
+
+def test_a_depth_of_the_sessions_own_fixes_it_too_and_so_a_withdrawal_loses_no_change(gate):
+    script = run(VERSIONS)
+    with oarlock.Session(2, depth=1) as session:
+        session.send(gate.wait)
+        assert session.call(script["Model"]).fetch().cancel()
+        gate.open()
+        objects = session.put([script["Model"]()])
+        script["CONSTANT"] = 1
+        with pytest.raises(oarlock.Refused, match="'CONSTANT'"):
+            session.send(script["Model"])
+        assert session.call(script["step"], objects).get() == {(0,) * 6}
+
+
+def test_a_change_that_waits_for_a_step_is_refused_if_a_second_stream_opens_meanwhile():
+    script = run(VERSIONS)
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as pool:
+        session.send(script["Model"])
+        script["CONSTANT"] = 1
+        with session.step():
+            session.send(int)
+            changing = pool.submit(session.send, script["Model"])
+            until(lambda: session._sequencer.steps.held_until_s)
+            session.stream()
+        assert isinstance(changing.exception(60), oarlock.Refused)

@@ -220,15 +220,15 @@ def test_a_call_that_is_cancelled_between_its_push_and_its_number_is_never_issue
     log, pushed, cancelled = local.call(Log), threading.Event(), threading.Event()
     pusher = local._queue.streams.pusher
 
-    def push_and_wait(*arguments, push=pusher.push):
-        push(*arguments)
+    def push_and_wait(*arguments, push=pusher.push, **options):
+        push(*arguments, **options)
         pushed.set()
         cancelled.wait(60)
 
     async def main():
         monkeypatch.setattr(pusher, "push", push_and_wait)
         call = asyncio.create_task(local.aio.send(Log.add, log, np.zeros(8 * MB, np.uint8)))
-        await asyncio.to_thread(pushed.wait, 60)
+        assert await asyncio.to_thread(pushed.wait, 60)
         call.cancel()
         await asyncio.wait([call])
         cancelled.set()

@@ -5,6 +5,7 @@ import concurrent.futures
 import logging
 import math
 import os
+import sys
 import threading
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 
@@ -268,30 +269,21 @@ def test_a_block_behind_a_loop_and_its_backlog_ends_in_an_error(gate):
             session.call(int).get(timeout_s=60)
 
 
-def test_waiting_commands_see_the_directory_levels_and_classes_of_their_own_time(
-    local, held, gate, tmp_path, monkeypatch
-):
-    class Model:
-        scale = 1
+def test_waiting_commands_see_the_path_and_levels_of_their_own_time(held, gate, tmp_path, monkeypatch):
+    def look():
+        return str(tmp_path) in sys.path, logging.getLogger("waiting").level
 
-    def look(model):
-        return os.getcwd(), logging.getLogger("waiting").level, model.scale
-
-    stream, home, model = held[0], os.getcwd(), local.call(Model)
-    old = stream.call(look, model)
-    monkeypatch.chdir(tmp_path)
+    old = held[0].call(look)
+    monkeypatch.syspath_prepend(tmp_path)
     logging.getLogger("waiting").setLevel(7)
-    Model.scale = 2
-    with local.exclusive():
-        local.send(id, Model)
-    new = stream.call(look, model)
+    new = held[0].call(look)
     logging.getLogger("waiting").setLevel(0)
     gate.open()
-    assert (old.get(), new.get()) == ((home, 0, 1), (str(tmp_path), 7, 2))
+    assert (old.get(), new.get()) == ((False, 0), (True, 7))
 
 
-def test_a_withdrawn_command_still_brings_its_definitions_and_class_changes(gate):
-    offset = 0
+def test_a_withdrawn_command_still_brings_its_definitions(gate):
+    offset = 10
 
     class Model:
         scale = 1
@@ -303,29 +295,11 @@ def test_a_withdrawn_command_still_brings_its_definitions_and_class_changes(gate
         return 5
 
     with oarlock.Session(2, depth=1) as session:
-        model = session.call(Model)
         session.send(gate.wait)
-        Model.scale, offset = 2, 10
         assert session.call(first_sent_with_it, Model).fetch().cancel()
         gate.open()
-        assert session.call(lambda model: model.read(), model).gather() == [12, 12]
+        assert session.call(Model().read).gather() == [11, 11]
         assert session.call(first_sent_with_it).get() == 5
-
-
-def test_a_lasting_command_that_brings_a_new_constant_holds_up_no_other_stream(local, gate):
-    offset, stream = 0, local.stream(depth=1)
-
-    class Model:
-        def loop(self, gate):
-            gate.wait()
-            return offset
-
-    model = stream.call(Model)
-    stream.sync()
-    offset = 1
-    loop = stream.call(Model.loop, model, gate)
-    local.call(gate.open).get(timeout_s=60)
-    assert loop.get() == 1
 
 
 def test_a_waiting_command_keeps_its_busy_block(local, held, gate, tmp_path):

@@ -30,6 +30,12 @@ def leave_mark(folder):
     (folder / f"mark{oarlock.rank()}").touch()
 
 
+def relay_to_pause(session):
+    """An import asks the store, which does not answer while a relay is paused."""
+    session.call(id, leave_mark).gather()
+    return part_of(session, "relay")
+
+
 def await_marks(folder):
     until(lambda: len(list(folder.glob("mark*"))) == 4)
 
@@ -92,7 +98,7 @@ def test_an_error_that_came_through_another_stream_is_not_raised_again(gate, tmp
         Proxy(host) as proxy,
         oarlock.Session(4, hosts=[proxy.address], on_error=bool) as session,
     ):
-        later, relay = session.stream(), part_of(session, "relay")
+        later, relay = session.stream(), relay_to_pause(session)
         logits = later.call(np.ones, 50_000)
         later.send(gate.wait)
         fetches = [logits.fetch(rank) for rank in range(4)]
@@ -115,15 +121,15 @@ def test_an_error_that_came_through_another_stream_is_not_raised_again(gate, tmp
 def test_an_error_whose_ref_another_stream_freed_first_counts_as_lost(gate, tmp_path):
     with (
         fleet_of(4) as hosts,
-        pytest.raises(oarlock.CollectiveMismatch),
+        pytest.raises(oarlock.CollectiveMismatch, match="nobody can fetch"),
         oarlock.Session(4, hosts=hosts, on_error=bool) as session,
     ):
-        later, relay = session.stream(), part_of(session, "relay")
+        later, relay = session.stream(), relay_to_pause(session)
         later.send(gate.wait)
-        failed = later.call(fail_on, [3])
+        failed = InSteps(later).call(fail_on, [3])
         session.send(gate.wait)
         session.send(time.sleep, 0.5)
-        session.on(0).send(abs, failed)
+        InSteps(session).on(0).send(abs, failed)
         del failed
         for stream in later, session:
             stream.call(int).fetch()
@@ -135,7 +141,8 @@ def test_an_error_whose_ref_another_stream_freed_first_counts_as_lost(gate, tmp_
             await_marks(tmp_path)
         finally:
             relay.resume()
-        for _ in range(20):
+        expiry_s = time.monotonic() + 60
+        while time.monotonic() < expiry_s:
             with contextlib.suppress(oarlock.CommandError):
                 later.call(oarlock.barrier).gather(30)
         pytest.fail("every collective is refused for an error that nobody can get")

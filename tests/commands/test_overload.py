@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -11,7 +10,7 @@ import numpy as np
 import pytest
 
 import oarlock
-from tests.commands.test_place_in_the_order import held_up, scaler
+from tests.commands.test_place_in_the_order import held_up
 from tests.support import sessions as rig
 from tests.support.processes import until
 from tests.support.steps import InSteps
@@ -162,19 +161,6 @@ def test_a_small_aio_value_need_not_wait_on_an_idle_stream():
         assert asyncio.run(main(session)) == [1, 2]
 
 
-def test_the_wait_for_a_change_counts_towards_a_deadline(gate):
-    cls, set_factor = scaler()
-    set_factor([1])
-    with oarlock.Session(1) as session:
-        stream, model = session.stream(depth=2), session.call(cls)
-        session.send(gate.wait)
-        set_factor([2])
-        threading.Timer(2, gate.open).start()
-        with stream.deadline(0.1), pytest.raises(oarlock.Expired):
-            stream.call(cls.apply, model).get()
-        assert stream.call(lambda model: model.apply(1), model).get() == [2]
-
-
 def test_a_task_that_leaves_withdraws_nothing_from_one_whose_fetch_is_behind_other_calls(gate, tmp_path):
     async def main(session):
         session.send(gate.wait)
@@ -212,12 +198,11 @@ class SlowToLoad:
         return load_slowly, ()
 
 
-def test_busy_covers_a_change_that_has_had_to_wait(gate):
+def test_busy_covers_a_definition_that_has_had_to_wait(gate):
     class Model:
         weight = 0
 
     with oarlock.Session(2, depth=1, stall_timeout_s=STALL_S) as session:
-        session.send(Model)
         session.send(gate.wait)
         session.send(int)
         Model.weight = SlowToLoad()
@@ -225,23 +210,6 @@ def test_busy_covers_a_change_that_has_had_to_wait(gate):
             total = session.call(lambda: oarlock.allreduce(Model.weight).item())
         gate.open()
         assert total.get() == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal needs a place in the line")
-def test_a_call_whose_change_waits_expires_on_time(gate):
-    def request():
-        with stream.deadline(0.1), contextlib.suppress(oarlock.Expired):
-            stream.call(cls.apply, model).get()
-
-    cls, set_factor = scaler()
-    set_factor([1])
-    with oarlock.Session(1) as session, ThreadPoolExecutor() as pool:
-        stream, model = session.stream(depth=2), session.call(cls)
-        session.send(gate.wait)
-        set_factor([2])
-        on_time = wait([pool.submit(request)], 2).done
-        gate.open()
-    assert on_time
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: a push that has begun gets 0.25 s")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -30,7 +31,7 @@ def scaler():
 @pytest.mark.parametrize(("factor", "expected"), [(2, 20), ([2], [2] * 10)], ids=["constant", "mutable"])
 def test_a_new_stream_follows_a_change_that_waits(factor, expected, gate):
     cls, set_factor = scaler()
-    with oarlock.Session(2, depth=1) as session:
+    with oarlock.Session(2) as session:
         model = session.call(cls)
         session.sync()
         session.send(gate.wait)
@@ -46,7 +47,7 @@ def test_a_new_stream_follows_a_change_that_waits(factor, expected, gate):
 
 def test_a_new_stream_can_stop_a_loop_that_brought_a_constant(gate):
     cls, set_factor = scaler()
-    with oarlock.Session(2, depth=1) as session:
+    with oarlock.Session(2) as session:
         model = session.call(cls)
         set_factor(2)
         loop = session.call(lambda model: gate.wait() or cls.apply(model), model)
@@ -62,33 +63,6 @@ def held_up(stream, gate):
         yield from (0, 1)
 
     return asyncio.create_task(stream.aio.scatter(values()))
-
-
-@pytest.mark.parametrize("earlier_calls", [1, 40], ids=["pickled whole", "repeated"])
-def test_a_withdrawn_aio_call_that_restores_a_constant_still_brings_it(earlier_calls, gate):
-    cls, set_factor = scaler()
-
-    async def request(stream, model, factor, timeout_s):
-        set_factor(factor)
-        with stream.deadline(timeout_s):
-            return await stream.aio.call(cls.apply, model)
-
-    async def main(stream):
-        model = stream.call(cls)
-        for _ in range(earlier_calls):
-            assert stream.call(cls.apply, model).get() == 10
-        first = held_up(stream, gate)
-        later = [asyncio.create_task(request(stream, model, *each)) for each in ((2, 60), (1, 0))]
-        await asyncio.sleep(0.01)
-        gate.open()
-        _, changed, restored = await asyncio.gather(first, *later)
-        assert changed.get() == 20
-        with pytest.raises(oarlock.Expired):
-            restored.get()
-        assert stream.call(lambda model: model.apply(), model).gather() == [10, 10]
-
-    with oarlock.Session(2) as session:
-        asyncio.run(main(session.stream(depth=1)))
 
 
 def swap(model, weight, bad_rank=None):
@@ -134,12 +108,11 @@ class Pickled:
         return int, (1,)
 
 
-@pytest.mark.parametrize("depth", [None, 2])
 @pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2])], ids=["constant", "mutable"])
-def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, new, depth):
+def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, new):
     cls, set_factor = scaler()
     set_factor(old)
-    with oarlock.Session(2, depth=depth) as session, ThreadPoolExecutor() as pool:
+    with oarlock.Session(2) as session, ThreadPoolExecutor() as pool:
         model, one = session.call(cls), Pickled()
         with session.exclusive():
             request = pool.submit(session.call, cls.apply, model, one)
@@ -150,10 +123,9 @@ def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, n
         assert session.call(lambda model: model.apply(1), model).gather() == [new] * 2
 
 
-@pytest.mark.parametrize("depth", [None, 2])
-@pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2]), ([1], [1])])
+@pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2]), (1, 1)])
 @pytest.mark.parametrize("is_scatter", [False, True])
-def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth, is_scatter):
+def test_such_an_aio_call_is_refused_unless_they_are_unchanged_constants(old, new, is_scatter):
     cls, set_factor = scaler()
     set_factor(old)
 
@@ -175,13 +147,12 @@ def test_such_an_aio_call_is_refused_unless_they_are_unchanged(old, new, depth, 
                 await request
         assert session.call(lambda model: model.apply(1), model).gather() == [new] * 2
 
-    with oarlock.Session(2, depth=depth) as session:
+    with oarlock.Session(2) as session:
         asyncio.run(main(session))
 
 
-@pytest.mark.parametrize("depth", [None, 2])
-def test_an_aio_call_that_a_swap_overtakes_may_repeat_a_blocking_one(depth):
-    cls = run("factor = [1]\nclass Scaler:\n def apply(self, x): return factor * x")["Scaler"]
+def test_an_aio_call_that_a_swap_overtakes_may_repeat_a_blocking_one():
+    cls = run("factor = (1,)\nclass Scaler:\n def apply(self, x): return factor * x")["Scaler"]
 
     async def main(session):
         async with session.aio.exclusive():
@@ -190,19 +161,18 @@ def test_an_aio_call_that_a_swap_overtakes_may_repeat_a_blocking_one(depth):
             )
             await asyncio.sleep(0)
             await session.aio.send(cls)
-        assert (await request).get() == [1]
+        assert (await request).get() == (1,)
 
-    with oarlock.Session(1, depth=depth) as session:
+    with oarlock.Session(1) as session:
         model = session.call(cls)
         for _ in range(100):
             session.send(cls.apply, model, 1)
         asyncio.run(main(session))
 
 
-@pytest.mark.parametrize("depth", [None, 2])
-def test_an_aio_call_that_a_swap_overtakes_reads_its_arguments_only_once(depth):
+def test_an_aio_call_that_a_swap_overtakes_reads_its_arguments_only_once():
     cls, set_factor = scaler()
-    set_factor([1])
+    set_factor(1)
 
     async def main(session):
         batch = [cls(), cls()]
@@ -212,23 +182,22 @@ def test_an_aio_call_that_a_swap_overtakes_reads_its_arguments_only_once(depth):
             await asyncio.sleep(0)
             batch[:] = [threading.Lock()]
             await session.aio.send(cls)
-        assert (await request).get() == [[1], [1]]
+        assert (await request).get() == [1, 1]
 
-    with oarlock.Session(1, depth=depth) as session:
+    with oarlock.Session(1) as session:
         asyncio.run(main(session))
 
 
-@pytest.mark.parametrize("depth", [None, 2])
 @pytest.mark.parametrize("step", [0, 1], ids=["unchanged", "changed"])
-def test_a_swap_during_each_push_does_not_starve_a_call(depth, step, monkeypatch):
+def test_a_swap_during_each_push_does_not_starve_a_call(step, monkeypatch):
     cls, set_factor = scaler()
-    set_factor(factor := [1])
-    with oarlock.Session(1, depth=depth) as session, ThreadPoolExecutor(1) as pool:
+    factors = itertools.count(1 + step, step)
+    with oarlock.Session(1) as session, ThreadPoolExecutor(1) as pool:
         push = session._streams.pusher.push
 
         def swap():
             with session.exclusive():
-                factor[0] += step
+                set_factor(next(factors))
                 session.send(cls)
 
         def push_beside_a_swap(*args, **kwargs):
@@ -237,4 +206,4 @@ def test_a_swap_during_each_push_does_not_starve_a_call(depth, step, monkeypatch
 
         monkeypatch.setattr(session._streams.pusher, "push", push_beside_a_swap)
         with pytest.raises(oarlock.Refused, match="'factor'") if step else contextlib.nullcontext():
-            assert session.call(lambda _: cls().apply(1), bytearray(9 << 20)).get() == [1]
+            assert session.call(lambda _: cls().apply(1), bytearray(9 << 20)).get() == 1

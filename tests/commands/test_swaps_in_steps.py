@@ -103,18 +103,16 @@ def test_no_block_in_a_step_deadlocks_another_streams_half_issued_step(between):
         assert received.get() == 7
 
 
-@pytest.mark.xfail(
-    strict=True, raises=oarlock.WorkerStuck, reason="streams take turns until a change has run"
-)
 def test_a_step_may_begin_before_a_change_to_a_class_has_run_on_all_ranks(gate):
     class Model:
         weight = 1
 
     with oarlock.Session(2, stall_timeout_s=3) as session:
         session.call(Model).gather()
-        stream, Model.weight = session.stream(), 100
+        Model.weight = 100
         session.on(0).send(gate.wait)
         session.send(Model)
+        stream = session.stream()
         with session.step():
             session.on(0).send(send_much)
             summed = stream.call(oarlock.allreduce, 1)

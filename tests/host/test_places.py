@@ -4,11 +4,11 @@ import ctypes
 import importlib.util
 import os
 import queue
+import shutil
 import subprocess
 import sys
 import sysconfig
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -46,13 +46,13 @@ def import_file(name, path):
 
 def test_each_command_runs_in_the_directory_that_it_was_issued_in(layout, folders, monkeypatch):
     with rig.open_session(2, layout) as session:
-        refs, stream = [], session.stream()
+        refs = []
         for folder in (*folders, *folders):
             monkeypatch.chdir(folder)
             refs.append(session.call(Path("data").read_text))
         assert [ref.gather() for ref in refs] == [[name] * 2 for name in "abab"]
         monkeypatch.chdir(folders[0])
-        assert stream.on(1).call(os.getcwd).get() == str(folders[0])
+        assert session.on(1).call(os.getcwd).get() == str(folders[0])
         monkeypatch.chdir(folders[1])
         assert session.call(os.getcwd).gather() == [str(folders[1])] * 2
 
@@ -76,34 +76,6 @@ def test_a_stream_keeps_its_directory_while_another_follows_a_later_change(gate,
         assert earlier.get() == expected
 
 
-def test_a_command_for_some_ranks_keeps_its_directory_though_no_caller_waits(gate, tmp_path, monkeypatch):
-    with oarlock.Session(2) as session:
-        other, expected = session.stream(), os.getcwd()
-        earlier = session.on(0).call(lambda: (gate.wait(), os.getcwd())[1])
-        monkeypatch.chdir(tmp_path)
-        later = other.on(0).call(os.getcwd)
-        with pytest.raises(TimeoutError):
-            later.get(timeout_s=0.2)
-        gate.open()
-        assert (earlier.get(), later.get()) == (expected, str(tmp_path))
-
-
-def test_a_pools_job_runs_in_the_directory_of_the_command_that_submits_it(gate, tmp_path, monkeypatch):
-    def ask(pool):
-        return pool.submit(os.getcwd).result()
-
-    with oarlock.Session(1) as session:
-        other, pool, first = session.stream(), session.call(ThreadPoolExecutor, 1), os.getcwd()
-        session.call(ask, pool).get()
-        other.send(gate.wait)
-        earlier = other.call(ask, pool)
-        monkeypatch.chdir(tmp_path)
-        later = held_back(session.call, ask, pool)
-        gate.open()
-        assert later.result() == [str(tmp_path)]
-        assert (earlier.get(), session.call(os.getcwd).get()) == (first, str(tmp_path))
-
-
 def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeypatch):
     def ask_a_thread():
         seen = []
@@ -121,7 +93,7 @@ def test_a_running_commands_thread_stays_in_its_directory(gate, folders, monkeyp
         assert running.get() == [first]
 
 
-def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(tmp_path, monkeypatch):
+def test_a_lasting_thread_follows_a_change_of_directory(tmp_path, monkeypatch):
     def start():
         def answer():
             while True:
@@ -136,10 +108,47 @@ def test_a_lasting_thread_follows_a_change_of_directory_beside_several_streams(t
         return answers.get()
 
     with oarlock.Session(1) as session:
-        session.stream().sync()
         session.call(ask, questions := session.call(start)).get()
         monkeypatch.chdir(tmp_path)
         assert session.call(ask, questions).get() == str(tmp_path)
+
+
+@pytest.mark.parametrize("depth", [None, 1])
+def test_a_change_of_directory_beside_a_second_stream_is_refused_until_it_is_undone(
+    folders, monkeypatch, depth
+):
+    monkeypatch.chdir(folders[0])
+    with oarlock.Session(2) as session:
+        for stream in session.stream(depth), session:
+            os.chdir(folders[1])
+            with pytest.raises(oarlock.Refused, match=r"directory.*absolute paths"):
+                stream.send(int)
+            os.chdir(folders[0])
+            assert stream.call(Path("data").read_text).gather() == ["a"] * 2
+
+
+def test_a_directory_that_is_renamed_or_deleted_beside_a_second_stream_refuses_nothing(folders, monkeypatch):
+    monkeypatch.chdir(folders[0])
+    with oarlock.Session(1) as session:
+        stream, moved = session.stream(), folders[0].rename(folders[0].with_name("moved"))
+        monkeypatch.syspath_prepend(folders[1])
+        assert stream.call(Path("data").read_text).get() == "a"
+        shutil.rmtree(moved)
+        monkeypatch.syspath_prepend(folders[0])
+        assert stream.call(abs, -1).get() == session.call(abs, -1).get() == 1
+        os.chdir(folders[1])
+
+
+def test_each_stream_follows_a_new_path_and_waits_for_no_other(gate, tmp_path, monkeypatch):
+    (tmp_path / "added_late.py").write_text("VALUE = 7")
+    with oarlock.Session(2) as session:
+        session.send(gate.wait)
+        streams = session.stream(), session.stream(depth=1)
+        monkeypatch.syspath_prepend(tmp_path)
+        session.send(int)
+        for stream in streams:
+            assert stream.call(lambda: __import__("added_late").VALUE).gather() == [7, 7]
+        gate.open()
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import functools
 import os
-import re
 import sys
 import threading
 from collections.abc import Callable
@@ -21,7 +20,6 @@ from oarlock._native import directory_identity, is_in_place
 from oarlock._os.locks import interruptible
 from oarlock._protocol.environment import Environment, Place
 
-_INSIDE_A_LIBRARY = re.compile(rb"/(site|dist)-packages/")
 _Seen = tuple[tuple[int, ...], list[str], int]
 _UNSEEN: _Seen = (), [], 0
 
@@ -78,29 +76,17 @@ class PlaceTracker:
 
 
 class SentPlace:
-    """What the workers have been told. One stream carries a change, and the others wait for it."""
+    """What one stream has told the workers. Each carries a change, and they follow the first that comes."""
 
     def __init__(self, tracker: PlaceTracker) -> None:
         self._tracker, self._version = tracker, 0
-        self._seen, self._sent = list[object]([None]), tracker.place
+        self._seen = list[object]([None])
         self.is_current = functools.partial(is_in_place, tracker, self._seen)
         """It asks the tracker too, since another thread may have taken the workers elsewhere meanwhile."""
 
-    def catch_up(self, send: Callable[[Place], object], is_in_the_way: Callable[[], bool]) -> None:
-        """If `send` raises, the change stays due. So does a library's own, while it `is_in_the_way`."""
+    def catch_up(self, send: Callable[[Place], object]) -> None:
+        """If `send` raises, the change stays due."""
         seen, place = self._tracker.latest()
         if place.version != self._version:
-            if _programs_part(place) == _programs_part(self._sent) and is_in_the_way():
-                return
             send(place)
-        self._version, self._seen[0], self._sent = place.version, (*seen, place), place
-
-
-@functools.lru_cache(8)
-def _programs_part(place: Place) -> Place:
-    """Some libraries put folders of their own on the path as they are imported, and do so on workers too."""
-    before, after = (
-        tuple(each for each in part if not _INSIDE_A_LIBRARY.search(each))
-        for part in (place.path_before, place.path_after)
-    )
-    return place._replace(version=0, path_before=before, path_after=after)
+        self._version, self._seen[0] = place.version, (*seen, place)

@@ -6,11 +6,12 @@ import contextlib
 import importlib
 import os
 import sys
+import threading
 
 from oarlock._codec.module_files import choose_files
 from oarlock._protocol.environment import Environment, Place
 
-_version = 0
+_version, _following = 0, threading.Lock()
 _directory: tuple[bytes, tuple[int, ...]] = b"", ()
 """The name and identity of the one that was last given."""
 _home = b""
@@ -34,17 +35,18 @@ def _enter(directory: bytes) -> None:
 
 
 def follow(place: Place) -> None:
-    """No other stream is running a command."""
+    """Only the path changes while other streams run. import_versions.py keeps their ranks to one version."""
     global _directory, _version
-    if place.version <= _version:  # Another of the controller's threads has sent it, or a later one.
-        return
-    _version = place.version
-    if (place.directory, place.identity) != _directory:
-        _directory = place.directory, place.identity
-        _enter(place.directory)
-    choose_files(place.files)
-    sys.path[:] = _in_order(sys.path, place)
-    importlib.invalidate_caches()
+    with _following:
+        if place.version <= _version:  # Another stream or thread has sent it, or a later one.
+            return
+        _version = place.version
+        if (place.directory, place.identity) != _directory:
+            _directory = place.directory, place.identity
+            _enter(place.directory)
+        choose_files(place.files)
+        sys.path[:] = _in_order(sys.path, place)
+        importlib.invalidate_caches()
 
 
 def _in_order(path: list[str], place: Place) -> list[str]:

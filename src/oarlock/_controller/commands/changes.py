@@ -16,7 +16,7 @@ from dataclasses import dataclass
 
 from oarlock._controller.commands.failures import KEPT_ERRORS, Failure, Failures, Fold
 from oarlock._health.ledger import EVERYONE, reached
-from oarlock._protocol.commands import Miss, split_key
+from oarlock._protocol.commands import STALE, Miss, split_key
 
 
 @dataclass(slots=True)
@@ -42,8 +42,8 @@ class Changes:
         """Those that some workers have missed, and others have yet to finish."""
         self.missed_by_all: dict[object, int] = {}
         """Their keys, until the workers are told. With one stream, also those of all bare calls."""
-        self.heard = 0
-        """How many misses there have been, but for bare calls."""
+        self.stale_classes: set[int] = set()
+        """The definitions that brought a change which a worker could not load."""
         self._aside: dict[object, _Missed] = {}
         self._sweep_at = KEPT_ERRORS
         self._done_alone: list[int] = []
@@ -51,7 +51,8 @@ class Changes:
 
     def hear(self, miss: Miss, traceback: str) -> None:
         """Hearing the same twice is harmless."""
-        self.heard += not miss.is_bare
+        if miss.state.startswith(STALE):
+            self.stale_classes.add(miss.key)
         pool = self._aside if miss.is_bare and not self._done_alone else self.in_doubt
         if miss.change not in self.missed_by_all:
             error = self._failures.by_key.get(miss.key) if miss.is_bare else None
