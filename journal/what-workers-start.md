@@ -38,12 +38,14 @@ But it chose against torchrun, so a script that was right under torchrun lost it
 **A mistake.** The ranks' own input is often a pipe, and it was looked up at the stop. With the ranks gone, a trainer that shared it passed for a compressor. It is now noted while they live.
 
 **Cost.** A rank that passes the signal on now gives its trainer two, and an `xz file` that is running at the stop is ended. Both are as under torchrun.
-A trainer that reads a pipe is still signalled late, and not at all without a relay. So is a fork of a program, whose parent has the signal.
+A trainer that reads a pipe is still signalled late, and not at all without a relay. The forks of a program that a script has started get none, since Oarlock runs no code there that could show whose handler they have.
 
 ## What no runtime can see
 
 A script sets a handler that saves `state`, and forks. In one program the fork goes on to train, and in another the parent does, while the fork loads data. Both processes run in both, and have the same handler.
 Signalling the fork is the only way to get the first one's save. It also writes the second one's old state over its good save. Only the meaning of the processes' memory differs.
 torchrun signals the whole process group, and so gives the second program a wrong checkpoint. Oarlock gives the first none, and a status that says that it was stopped.
+
+A program that reads a pipe and catches SIGTERM may likewise be a trainer that needs the signal, or `xz`, which catches it only to give up the save. The earlier entry's two tests still need opposite things of it.
 
 **Tests.** tests/host/test_leftovers.py, tests/host/test_stopping_scripts.py and `test_a_job_fails_if_it_kills_a_program_and_is_not_run_again`.
