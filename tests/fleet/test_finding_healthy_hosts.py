@@ -212,7 +212,8 @@ def test_an_outage_does_not_wait_for_the_slots_of_a_dead_standby():
         lost = [fleet.pids[fleet.hosts.index(hosts_of(session)[-1])] for session in made]
         signal_all([pid for each in lost for pid in process_tree(each)], signal.SIGKILL)
         until(lambda: len(made) == 3, 20)
-        check_serves(state_of(supervisor))
+        with supervisor.use() as session:
+            check_serves(session)
 
 
 def test_a_restart_that_has_room_leaves_a_dead_standby_its_slots():

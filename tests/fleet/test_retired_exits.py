@@ -75,5 +75,6 @@ def test_an_outage_does_not_wait_long_for_a_retired_workers_thread(tmp_path):
             (lost,) = state_of(supervisor)
             second.close()
             until(lambda: lost.ending, 30)
-            check_serves(state_of(supervisor)[0])
+            with supervisor.use() as (session,):
+                check_serves(session)
         assert any("was killed before it had exited" in str(each) for each in failures)

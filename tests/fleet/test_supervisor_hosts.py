@@ -49,7 +49,8 @@ def drain(host):
 
 def moved_off(supervisor, host):
     until(lambda: leased([host]) == [0], 30, "the host to empty")
-    check_serves(session := state_of(supervisor))
+    with supervisor.use() as session:
+        check_serves(session)
     return hosts_of(session)
 
 
@@ -91,7 +92,8 @@ def test_a_session_with_nowhere_else_to_go_restarts_on_its_draining_host(beside_
             until(lambda: failures)
             os.kill(first.members[0].pid, signal.SIGKILL)
             until(lambda: first.ending)
-            check_serves(state_of(sup))
+            with sup.use() as session:
+                check_serves(session)
 
 
 @pytest.mark.parametrize("failing", ["first", "standby"])
@@ -151,7 +153,8 @@ def test_a_supervisor_follows_a_change_of_the_secret(monkeypatch):
         for _ in range(2):
             monkeypatch.setenv("OARLOCK_TOKEN", secrets.token_hex(16))
             with agent("--slots", "1", listen=address) as process:
-                check_serves(session := state_of(supervisor))
+                with supervisor.use() as session:
+                    check_serves(session)
                 process.terminate()
                 process.wait()
                 until(lambda session=session: session.ending)
@@ -260,8 +263,8 @@ def test_a_drain_restarts_no_session_for_the_slots_of_its_own_successor(ends):
 def test_a_host_that_ends_one_generation_after_another_is_left():
     with sick_and_healthy() as hosts, oarlock.Supervisor(SetUps(), 1, hosts=hosts) as supervisor:
         for _ in range(3):
-            with pytest.raises(oarlock.WorkerLost):
-                state_of(supervisor).call(die_if_sick).get()
+            with pytest.raises(oarlock.WorkerLost), supervisor.use() as session:
+                session.call(die_if_sick).get()
         assert hosts_of(state_of(supervisor)) == hosts[1:]
 
 
@@ -348,8 +351,8 @@ def test_hosts_that_cannot_reach_each_other_give_way_to_spare_ones(workers, cuts
     """Host n is 127.0.1.n, and what it dials of its `cuts` is never answered."""
 
     def serves():
-        with contextlib.suppress(oarlock.SessionEnded):
-            total = state_of(supervisor).call(lambda: oarlock.allreduce(np.ones(1 << 20))[0])
+        with contextlib.suppress(oarlock.SessionEnded), supervisor.use() as session:
+            total = session.call(lambda: oarlock.allreduce(np.ones(1 << 20))[0])
             return total.gather() == [workers] * workers
 
     cutting = at_startup(tmp_path, _CUT)

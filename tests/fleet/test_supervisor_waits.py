@@ -51,7 +51,8 @@ def test_a_standbys_set_up_that_hangs_stops_neither_recovery_nor_close():
             assert set_up.has_begun.wait(60)
             os.kill(first.members[0].pid, signal.SIGKILL)
             until(lambda: first.ending)
-            check_serves(state_of(supervisor))
+            with supervisor.use() as session:
+                check_serves(session)
             assert isinstance(failures[0], oarlock.WorkerLost)
         assert not set_up.has_returned
         assert leased(hosts) == [0, 0]
@@ -149,7 +150,8 @@ def test_work_that_is_killed_on_a_retiring_session_is_reported():
         sup.replace()
         assert until(lambda: failures, 30)[0].generation == old.generation
     with pytest.raises(oarlock.SessionClosed), oarlock.Supervisor(lambda session: session, 1) as sup:
-        state_of(sup).send(time.sleep, 600)
+        with sup.use() as session:
+            session.send(time.sleep, 600)
         sup.replace()
 
 

@@ -104,7 +104,8 @@ def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, mon
             oarlock.Session(1, hosts=hosts, placement_timeout_s=0.1).close()
         if then == "gets room":
             small.close()
-            check_serves(state_of(supervisor))
+            with supervisor.use() as session:
+                check_serves(session)
         else:
             supervisor.close()
             oarlock.Session(1, hosts=hosts, placement_timeout_s=4).close()  # A place lapses after 6.5 s.
@@ -176,7 +177,8 @@ def test_a_service_can_move_while_a_new_session_waits_for_its_slots(reason, flee
         else:
             assert cli("drain", hosts_of(first)[0]).returncode == 0
         until(lambda: state_of(supervisor) is not first, 30)
-        check_serves(state_of(supervisor))
+        with supervisor.use() as session:
+            check_serves(session)
 
 
 def test_a_session_that_the_hosts_could_never_hold_delays_nobody(fleet, waiting):
