@@ -1,8 +1,12 @@
 """Each rank's times, the slow rank, traces, and reports that make no sense."""
 
+import errno
 import json
+import os
 import random
+import signal
 import time
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -17,7 +21,7 @@ from oarlock._protocol.health import FROM_CONTROLLER, FROM_HOST, ControllerRepor
 from oarlock.errors import CorruptFrame
 from tests.support import sessions as rig
 from tests.support.health_model import Behind, Command, Meet, Work, World
-from tests.support.processes import until
+from tests.support.processes import part_of, until
 
 
 def seconds(chance, ranks, slow=None, share=0.5, speed=lambda rank: 1, queued=lambda rank: 0):
@@ -131,6 +135,80 @@ def test_a_trace_is_written_if_its_block_raises_and_refuses_a_bad_path_at_once(l
     with pytest.raises(oarlock.CommandError), local.trace(path := tmp_path / "trace.json"):
         local.call(int, "x").get()
     assert sum(event["ph"] == "X" for event in json.loads(path.read_text())["traceEvents"]) == 4
+
+
+def meet():
+    oarlock.barrier()
+
+
+def fail_on_rank_1(fault):
+    if oarlock.rank() == 1:
+        os.kill(os.getpid(), fault)
+    time.sleep(60)
+
+
+def spans_in(path):
+    """Each rank's kinds and names, but for collectives' names."""
+    spans = [each for each in json.loads(path.read_text())["traceEvents"] if each["ph"] == "X"]
+    by_rank = {}
+    for each in spans:
+        name = "" if each["cat"] == "collective" else each["name"]
+        by_rank.setdefault(each["pid"] - 1, []).append((each["cat"], name))
+    return by_rank
+
+
+MEETING = [("command", "meet"), ("collective", "")]
+
+
+@pytest.mark.parametrize("waits", [True, False], ids=["in the block", "as it ends"])
+@pytest.mark.parametrize("fault", [signal.SIGKILL, pytest.param(signal.SIGSTOP, marks=pytest.mark.long)])
+def test_a_fault_leaves_the_trace_until_then(session, fault, waits, tmp_path):
+    with session.trace(path := tmp_path / "trace.json"):
+        session.call(len, "earlier").get()
+    with pytest.raises((oarlock.WorkerLost, oarlock.WorkerFrozen)), session.trace(path):
+        for _ in range(1500):
+            session.send(meet)
+        session.sync()
+        ref = session.on(1).call(fail_on_rank_1, fault)
+        if waits:
+            ref.get()
+    last = [("unfinished", "fail_on_rank_1")]
+    assert spans_in(path) == {rank: MEETING * 1500 + last * (rank == 1) for rank in range(4)}
+    assert os.listdir(tmp_path) == ["trace.json"]
+
+
+def test_a_trace_names_the_ranks_whose_record_went_with_their_host(tmp_path):
+    with rig.fleet_of(1, 1) as hosts, oarlock.Session(2, hosts=hosts) as session:
+        with pytest.raises(oarlock.SessionEnded), session.trace(path := tmp_path / "trace.json"):
+            session.call(meet).gather()
+            part_of(session, "relay", 1).kill()
+            until(lambda: session.ending)
+        assert spans_in(path) == {0: MEETING}
+        assert path.read_text().count("(no record)") == 1
+
+
+@pytest.mark.parametrize("fault", ["Ctrl-C", "no record", "a full disk"])
+def test_a_trace_that_cannot_be_written_leaves_the_file_as_it_was(fault, tmp_path, monkeypatch):
+    (path := tmp_path / "trace.json").write_text("good")
+    with oarlock.Session(2) as session:
+        with pytest.raises((KeyboardInterrupt, oarlock.SessionEnded, OSError)), session.trace(path):
+            session.call(meet).gather()
+            if fault == "Ctrl-C":
+                raise KeyboardInterrupt
+            if fault == "no record":
+                part_of(session, "relay").kill()
+                until(lambda: session.ending)
+            monkeypatch.setattr(os, "fsync", Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        assert (os.listdir(tmp_path), path.read_text()) == (["trace.json"], "good")
+
+
+def test_a_trace_keeps_its_files_link_and_mode(local, tmp_path):
+    (target := tmp_path / "target").touch(0o600)
+    (link := tmp_path / "link").symlink_to(target)
+    with local.trace(link):
+        local.send(meet)
+    assert link.is_symlink() and target.stat().st_mode & 0o777 == 0o600
+    assert spans_in(target) == dict.fromkeys(range(4), MEETING)
 
 
 def mutated(value, chance):

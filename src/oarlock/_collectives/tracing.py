@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 
 from oarlock._collectives.context import current
-from oarlock._health.stream_health import Span
+from oarlock._health.spans import Recorded
 from oarlock._protocol.timing import now_ns
 
 
@@ -13,6 +13,8 @@ def start() -> None:
     current().health.record_spans(True)
 
 
-def stop() -> tuple[int, dict[int, list[Span]]]:
-    """Returns what to add to this host's times to get the time of day, and each stream's spans."""
-    return time.time_ns() - now_ns(), current().health.record_spans(False)
+def stop() -> Recorded:
+    """The host keeps its copy until the controller has every worker's answer."""
+    if spans := current().health.spans:
+        spans.begin("", 0)  # This command is no part of the trace.
+    return time.time_ns() - now_ns(), current().health.record_spans(False, keeps_copy=True)

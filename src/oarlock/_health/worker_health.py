@@ -20,6 +20,7 @@ from oarlock._health.bulk_work import BulkWork
 from oarlock._health.causes import relay_lost
 from oarlock._health.lease import LeaseHolder, explain_hangup
 from oarlock._health.link_meter import LinkMeter
+from oarlock._health.spans import SpanFile
 from oarlock._health.status_table import (
     BEAT_NS,
     EXIT_AT_NS,
@@ -49,10 +50,16 @@ class WorkerHealth:
     """`verdicts` is a connection on which the monitor sends its verdict, in case the relay is stopped."""
 
     def __init__(
-        self, spec: Spec, rank: int, table: StatusTable, relay: FdSocket, verdicts: ByteStream
+        self,
+        spec: Spec,
+        rank: int,
+        table: StatusTable,
+        relay: FdSocket,
+        verdicts: ByteStream,
+        spans: SpanFile,
     ) -> None:
         self.spec, self.rank, self.table, self.pid = spec, rank, table, os.getpid()
-        self._relay, self._verdicts = relay, verdicts
+        self._relay, self._verdicts, self.span_file = relay, verdicts, spans
         self._words = table.row(rank, 0).words
         self._holder = LeaseHolder(spec, now_s(), hears_store=False)
         self.cause: Cause | None = None

@@ -14,7 +14,7 @@ import os
 import select
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from oarlock._io.byte_stream import ByteStream
@@ -31,6 +31,7 @@ from oarlock._protocol.output import (
     FINISHED,
     MAX_WAITING_BYTES,
     PROGRAMS,
+    SPANS,
     SPOOLED,
     STALL_S,
     STOPPED,
@@ -206,6 +207,10 @@ class OutputSender:
     def report_delay(self, delay_s: float) -> None:
         if self._link:
             self._post(encode(DELAYED, 0, int(delay_s * 1000), b""))
+
+    def report_spans(self, pieces: Iterable[tuple[int, int, bytes]]) -> None:
+        for rank, stream, piece in pieces:
+            self._post(encode(SPANS, rank, stream, piece))
 
     def report_stopped(self, first_rank: int) -> None:
         """On this link, which is the last that the controller reads, and behind all that was printed."""

@@ -23,6 +23,8 @@ DELAYED = 42
 """The number is how many milliseconds the host has added to its workers' exit, as they waited for cores."""
 ALIVE = 43
 """Sent every `PING_S` on an idle link, until the workers have gone or been killed."""
+SPANS = 45
+"""Ahead of `STOPPED`, a piece of a trace that the ending has cut short, with its rank and its stream."""
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0
