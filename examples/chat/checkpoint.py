@@ -68,6 +68,10 @@ class Checkpoint:
             rotary_scale=rotary.attention_scaling,
         )
 
+    def __deepcopy__(self, memo: object) -> "Checkpoint":
+        """An update copies its arguments. This never changes, and replicas compare it by identity."""
+        return self
+
     def check_workers(self, workers: int) -> None:
         """Any count up to the number of heads works. Beyond the key-value heads, those are replicated."""
         if workers > (heads := self._config.num_attention_heads):

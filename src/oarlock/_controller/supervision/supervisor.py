@@ -25,7 +25,7 @@ from oarlock._controller.meters import show_replicas
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.kept_updates import Update
+from oarlock._controller.supervision.kept_updates import Update, copied
 from oarlock._controller.supervision.replica import Replica
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
@@ -157,12 +157,13 @@ class Supervisor(Generic[_T]):
         one with none has come since. Raises `Refused` if over 100 would be kept. Blocks until its commands
         have finished everywhere. From then on, no session that lacks it is handed out. If `fn` or any of its
         commands fails, this raises, and each session on which it has begun is replaced by one without it. So
-        they are if the call is interrupted before it has succeeded.
+        they are if the call is interrupted before it has succeeded. Each run gets a deep copy of `args`, as
+        they were at this call.
         """
         self._wait(self._update_call(fn, args, key))
 
     async def update_async(self, fn: Callable[..., object], *args: object, key: str | None = None) -> None:
-        """`update`, without blocking the event loop. `fn` still runs on the supervisor's threads."""
+        """`update`, which blocks the loop only to copy `args`. `fn` runs on the supervisor's threads."""
         await self._wait_async(self._update_call(fn, args, key))
 
     def _update_call(self, fn: Callable[..., object], args: tuple[object, ...], key: object) -> Waiter[_T]:
@@ -176,7 +177,7 @@ class Supervisor(Generic[_T]):
             raise RuntimeError(
                 "update() would wait for the use() block that it is in: call it after the block"
             )
-        return Waiter(self._patience_s, update=Update(fn, args, key))
+        return Waiter(self._patience_s, update=Update(fn, copied(args), key))
 
     def replace(self) -> None:
         """Discards the standbys, and switches each replica in turn to a new session. Waits as `use` does.
