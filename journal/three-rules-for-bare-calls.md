@@ -37,6 +37,9 @@ A rank that has yet to run that first command shows only one stream to its peers
 An error is raised after 0.75 s even if other ranks are still in the call. A program could then have asked another stream for a sum before the verdict. Holding back the error would hide a failed load for as long as the slowest rank takes.
 So the error comes as before, and from when the program has it, other streams' results wait for the verdict.
 
+*Alike* at first meant one type of error. But one rank can raise `KeyError` before a swap and another after it, and their tracebacks show that. So the lines of the program count too, also in the ledger of a session with one stream.
+Lines in libraries do not, since hosts may have different builds of those.
+
 The runtime's own calls cannot end a generation in this way. Pushes, restores, saves and `recover()` are marked as loads or reads, and a fetch is no call. The chat example's one bare call for a request, which copies pages for a save, is now a step.
 
 The rule about withdrawals holds with one stream too. There the program need never get an error: a deadline took rank 1's half of a swap, and the next sum gave 101.
@@ -49,6 +52,8 @@ The trial ended the generation, and compared a tag only with the previous value 
 - Under `torch.distributed` a tag is a filter. A command receives tags 0 to 2 of its own, and then tag 3 of the command before. So the mark is the highest tag, and not the last.
 
 A route calls Python only for a command's first value, so it raises the mark itself, in one comparison. The refusal is the same `MessageRefused` as for another step's value, and the session lives.
+
+A tag names a request, but not a version: a swap between two tagged stages still gave 101. Every worker sees a stream's blocks and barriers at the same commands, so a bare value now carries the latest, in the field that a step's value uses for its step.
 
 `recover()` used to refuse if another thread might be between two bare stages, for which every command's issuer was recorded. Now the rest of such a request is refused by itself, or meets the wrong tag. The mark survives `recover()`, or a program with a constant tag would pass once after each.
 

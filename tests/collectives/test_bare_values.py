@@ -1,6 +1,7 @@
 """Outside a step, a value goes only to the command that sent it, unless a rising tag names its request."""
 
 import asyncio
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -128,3 +129,40 @@ def test_anothers_recover_between_two_bare_stages_shifts_nothing(by):
         first = session.on(1).call(receive, 1)
         session.on(0).send(exchange, 2, 2)
         pytest.fail(f"it got {first.get()}")
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("first", [0, 1], ids=["the sender first", "the receiver first"])
+@pytest.mark.parametrize("where", ["its own stream", "another", "another with a depth"])
+def test_no_tagged_value_crosses_a_swap(where, first, form):
+    def request(tag, between=bool):
+        refs = {first: session.on(first).call(exchange, FORMS[form](tag), tag)}
+        between()
+        refs[1 - first] = session.on(1 - first).call(exchange, FORMS[form](tag), tag)
+        return outcome(refs[1])
+
+    def swap():
+        with session.exclusive():
+            stream.send(int)
+
+    is_alone = where == "its own stream"
+    ending = pytest.raises(
+        oarlock.CollectiveMismatch, match="`exclusive` block or an update has come between"
+    )
+    with contextlib.nullcontext() if is_alone else ending, failing_session(2) as session:
+        stream = session if is_alone else session.stream(1 if "depth" in where else None)
+        for tag in 1, 2, 3:
+            assert request(tag) == tag
+            swap()
+        assert request(4, swap) == REFUSED
+
+
+def test_a_tagged_value_may_cross_the_start_and_end_of_a_trace(tmp_path):
+    with oarlock.Session(2) as session:
+        with session.exclusive():
+            session.stream().send(int)
+        session.on(0).send(exchange, 1, 1)
+        with session.trace(tmp_path / "trace.json"):
+            assert session.on(1).call(receive, 1).get() == 1
+            session.on(0).send(exchange, 2, 2)
+        assert session.on(1).call(receive, 2).get() == 2
