@@ -29,6 +29,7 @@ A handler often begins by ignoring its own signal. That would have turned the ru
 - A thread that has a result waits for the handler. In a session, a handler of over 7 s can thus get `WorkerStuck` on another stream, as it would on its own. `oarlock.busy` in the handler covers both.
 - A handler that polls with `time.sleep` for another thread's step never sees it finish, since that cannot be told from a slow save. The stall limit or the kill ends it.
 - With a handler, an `irecv` is filled only in its `wait()`, which torch requires anyway.
+- A call that began before the worker had any handler still writes straight to `out`. Only a copy in every call would cover it.
 - A call still makes one copy, now after it in place of before. With no handler, a call reads one more empty set.
 
 | A sum in place on 2 workers, best of 15, in three runs on a busy machine | 0.8.0 | Now |
