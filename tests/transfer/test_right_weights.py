@@ -163,6 +163,14 @@ def test_a_download_with_a_short_gap_and_no_digest_is_refused(session, tmp_path,
     assert session.load_checkpoint(tmp_path, {"layers.[01]": oarlock.SKIP}).get()["layers.2"].all()
 
 
+@pytest.mark.parametrize("kernel", [(1, 1), (3, 3), (3,)])
+def test_a_short_gap_in_a_convolution_is_refused(session, tmp_path, kernel):
+    data = save({"conv.weight": np.ones((256, 256, *kernel), "float32")})
+    download(tmp_path / "model.safetensors", data, (8192, 8192 + 65536), "copied")
+    with pytest.raises(ValueError, match=r"hole.*conv\.weight.*download it again"):
+        session.load_checkpoint(tmp_path)
+
+
 @pytest.mark.parametrize("shift_bytes", [0, 8, 2048, 4088])
 def test_a_models_own_zeros_load_wherever_they_lie_in_the_files_blocks(session, tmp_path, shift_bytes):
     ones = np.ones((64, 1024), "float32")
@@ -171,6 +179,7 @@ def test_a_models_own_zeros_load_wherever_they_lie_in_the_files_blocks(session, 
         "mask": np.tril(np.ones((2048, 2048), "float32")),
         "padding": np.concatenate([ones, 0 * ones[:1], ones]),
         "pruned_filters": np.concatenate([ones, 0 * ones[:2], ones]).reshape(130, 64, 4, 4),
+        "pruned_points": np.concatenate([ones, 0 * ones[:2], ones]).reshape(130, 1024, 1, 1),
         "qkv_bias": np.concatenate([ones[0], 0 * ones[0], ones[0]]),
         "widened": np.concatenate([ones, 0 * ones], axis=1),
         "widened_bias": 0 * ones[0],
