@@ -31,6 +31,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Three rules for bare calls](three-rules-for-bare-calls.md) | A call in no block fails on all or ends the generation, keeps its values, and waits for a step. They replace the telling of other streams, and `recover()`'s doubts. |
 | [Shared state is fixed once streams overlap](shared-state-is-fixed.md) | A change to a script's class is refused beside a second stream or a depth, in place of running alone. |
 | [State that no runtime can see](state-that-no-runtime-can-see.md) | Five pairs of programs, one right and one wrong, that give the runtime the same bytes. |
+| [Trying to break the proofs](trying-to-break-the-proofs.md) | A verdict on each. Two held only in part, and an update now copies its arguments. |
 | [Communication belongs to a running command](communication-belongs-to-a-command.md) | A thread or task needs its command's permit, which expires with that command. |
 | [A signal's handler waits for its collective](a-handler-waits-for-its-collective.md) | So it never sees a half-written array. |
 | [A handler and a fill take turns](a-handler-and-a-fill-take-turns.md) | No `out` is filled while a handler runs, so an overdue one can run beside its call. |

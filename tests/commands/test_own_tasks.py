@@ -1,9 +1,11 @@
 """An `exclusive` block or an update fails if a task that it started fails unread, or outlasts it."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import contextvars
 import gc
+import queue
 import sys
 import threading
 import weakref
@@ -377,13 +379,63 @@ def test_a_threads_call_after_its_update_is_no_part_of_the_next():
         assert weights_of(supervisor) == {}
 
 
+def by_a_map_that_nobody_reads(pool):
+    pool.map(lambda _: read(), range(2))
+    pool.shutdown()
+
+
+def by_a_wait_for_the_first_exception(pool):
+    concurrent.futures.wait([job := pool.submit(read)])
+    concurrent.futures.wait([job], return_when=concurrent.futures.FIRST_EXCEPTION)
+
+
+@pytest.mark.parametrize("work", [by_a_map_that_nobody_reads, by_a_wait_for_the_first_exception])
+def test_a_pools_job_that_fails_unread_fails_its_update(work):
+    def update(state):
+        state[0].send(dict.update, state[1], a=1)
+        with ThreadPoolExecutor(2) as pool:
+            work(pool)
+
+    with oarlock.Supervisor(set_up, 1, on_failure=id) as supervisor:
+        with pytest.raises(FileNotFoundError):
+            supervisor.update(update)
+        assert weights_of(supervisor) == {}
+
+
+def test_a_pools_job_that_outlasts_its_block_ends_the_generation():
+    with ThreadPoolExecutor(1) as pool, oarlock.Session(1) as session:
+        model = session.put({"a": 0, "b": 0})
+        with pytest.raises(oarlock.Refused, match="left a task running"), session.exclusive():
+            session.send(dict.update, model, a=1)
+            pool.submit(session.send, dict.update, model, b=1)
+        with pytest.raises(oarlock.CollectiveMismatch):
+            model.get()
+
+
+def test_a_block_may_read_its_jobs_errors_and_cancel_them():
+    with oarlock.Session(1) as session, ThreadPoolExecutor(1) as pool:
+        model, go = session.put({}), threading.Event()
+        with session.exclusive():
+            session.send(dict.update, model, a=1)
+            assert pool.submit(read).exception()
+            with contextlib.suppress(FileNotFoundError):
+                list(pool.map(lambda _: read(), [0]))
+            first = pool.submit(go.wait)
+            assert pool.submit(read).cancel()
+            go.set()
+            first.result()
+        assert model.get() == {"a": 1}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its call looks like the next request")
 def test_a_block_serves_no_mixture_if_a_thread_without_its_context_makes_the_rest():
     with oarlock.Session(1) as session, ThreadPoolExecutor(1) as pool:
         model, has_served = session.put({"a": 0, "b": 0}), threading.Event()
+        rest = queue.SimpleQueue()
+        pool.submit(lambda: has_served.wait(60) and session.send(dict.update, model, rest.get()))
         with session.exclusive():
             session.send(dict.update, model, a=1)
-            pool.submit(lambda: has_served.wait(60) and session.send(dict.update, model, b=1))
+            rest.put({"b": 1})
         served = model.get()
         has_served.set()
         assert served["a"] == served["b"]

@@ -11,6 +11,7 @@ import pytest
 
 import oarlock
 from tests.codec.scripts import run
+from tests.support.outsiders import Outsiders
 
 
 def scaler():
@@ -112,7 +113,7 @@ class Pickled:
 def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, new):
     cls, set_factor = scaler()
     set_factor(old)
-    with oarlock.Session(2) as session, ThreadPoolExecutor() as pool:
+    with oarlock.Session(2) as session, Outsiders() as pool:
         model, one = session.call(cls), Pickled()
         with session.exclusive():
             request = pool.submit(session.call, cls.apply, model, one)

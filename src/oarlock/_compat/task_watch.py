@@ -1,4 +1,4 @@
-"""Sees the tasks that an event loop gets, and whether the program has had their errors."""
+"""Sees the tasks of event loops and the jobs of pools, and whether the program has had their errors."""
 
 from __future__ import annotations
 
@@ -6,6 +6,7 @@ import functools
 import sys
 import weakref
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextvars import Context
 from typing import Any
 
@@ -113,3 +114,47 @@ def around_loops(before: Callable[[Any], object], after: Callable[[Any], object]
             after(loop)
 
     kind.run_forever = run_forever
+
+
+class Job(Future[Any]):
+    """A pool's future, which knows whether the program has had its error."""
+
+    _is_read = False
+
+    def result(self, timeout: float | None = None) -> Any:
+        try:
+            return super().result(timeout)
+        except BaseException as error:
+            self._is_read |= error is self._exception
+            raise
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        """`concurrent.futures.wait` asks only to know when to return."""
+        error = super().exception(timeout)
+        self._is_read |= _callers_module() != Future.__module__
+        return error
+
+    @property
+    def unread_error(self) -> BaseException | None:
+        return None if self._is_read else self._exception
+
+
+@functools.cache
+def around_jobs(adopters: Callable[[], list[Callable[[Job], object]]]) -> None:
+    """From now on those get each job of a `ThreadPoolExecutor`, unless a loop's future stands for it."""
+    try:
+        from concurrent.futures import ThreadPoolExecutor
+    except RuntimeError:  # The main thread has returned, so no pool can be made either.
+        return
+    real: Callable[..., Any] = ThreadPoolExecutor.submit
+
+    @functools.wraps(real)
+    def submit(pool: ThreadPoolExecutor, /, *arguments: Any, **options: Any) -> Any:
+        job = real(pool, *arguments, **options)
+        for adopt in adopters() if type(job) is Future else ():
+            if not _callers_module().startswith("asyncio."):
+                job.__class__ = Job
+                adopt(job)
+        return job
+
+    ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
