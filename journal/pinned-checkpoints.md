@@ -37,7 +37,14 @@ A run that fails then pins nothing, so a bad download can be mended. Of two firs
 A first run that loads one path twice is refused if the path has come to stand for other files. An earlier version gave it the first files again. But the function may have moved that link itself, and would then have got the wrong weights with no error.
 
 `replace()` renews the updates' pins too. If it did not, a kept update would put its old weights over those that `replace()` was called to deploy, and one whose files were gone could stop every later session.
-A `replace()` that fails before any session is ready leaves the old pins in force. One that raises later leaves replicas of both versions, as it does for `py_modules`, until the next succeeds.
+
+**When a `replace()` counts.** The first version adopted the new pins when a session was *ready*, as `py_modules` did, and let a `replace()` that raised later leave replicas of both versions.
+A recorded load of cancelled calls broke that twice, in 3 runs of 3 each. A call that was cancelled during `set_up` still moved the pin, so the next fault changed one replica's weights.
+And a cancelled second call's session counted for the first call, which returned normally with replicas on checkpoints 2 and 3. A session's number said when it was begun, and not which files it had.
+
+Now the number names the files. A version is adopted when one of its sessions first *serves*. Before that it lasts only while its call waits, and its sessions are discarded with it.
+After that every replica goes to it, whatever became of the call, and a call returns only when all serve one version. The builder no longer guesses whether to read anew.
+Moving the adoption alone would have left the second bug. Rolling back after a switch was the other choice, but the old files may have gone, and the new ones are known to work.
 
 ## Costs and limits
 

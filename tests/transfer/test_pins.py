@@ -9,6 +9,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from threading import Event
 from types import SimpleNamespace
 
 import numpy as np
@@ -343,6 +344,80 @@ def test_a_replace_that_fails_keeps_the_pin(current, tmp_path):
         point(current, "v2")
         lose_a_session(supervisor)
         assert served(supervisor) == {1}
+
+
+class HeldLoads:
+    """A `set_up` that stops after its load, for as many as `hold` has named."""
+
+    def __init__(self, path):
+        self.path, self.holds = path, []
+
+    def hold(self, skipped=0):
+        self.holds += [None] * skipped + [held := SimpleNamespace(reached=Event(), go=Event())]
+        return held
+
+    def __call__(self, session):
+        model = set_up(self.path, session)
+        if self.holds and (held := self.holds.pop(0)):
+            held.reached.set()
+            assert held.go.wait(60)
+        return model
+
+
+async def cancel_replace(supervisor, held):
+    replacing = asyncio.create_task(supervisor.replace_async())
+    assert await asyncio.to_thread(held.reached.wait, 60)
+    replacing.cancel()
+    version = supervisor._roster.version
+    await asyncio.to_thread(until, lambda: version not in supervisor._roster.replacements, 60)
+    held.go.set()
+
+
+def test_a_replace_that_is_cancelled_before_its_first_switch_changes_nothing(current):
+    with oarlock.Supervisor(loads := HeldLoads(current), 1, replicas=2) as supervisor:
+        assert served(supervisor, 2) == {1}
+        point(current, "v2")
+        asyncio.run(cancel_replace(supervisor, loads.hold()))
+        until(lambda: not supervisor._scheduler.jobs, 60)
+        lose_a_session(supervisor)
+        assert served(supervisor, 2) == {1}
+
+
+@pytest.mark.parametrize("how", ["cancelled", "failed"])
+def test_a_replace_that_has_switched_one_replica_reaches_the_rest(current, how):
+    def fail(_):
+        raise ArithmeticError
+
+    with oarlock.Supervisor(loads := HeldLoads(current), 1, replicas=3) as supervisor:
+        assert served(supervisor, 3) == {1}
+        point(current, "v2")
+        held = loads.hold(skipped=1)
+        if how == "cancelled":
+            asyncio.run(cancel_replace(supervisor, held))
+        else:
+            held.go = SimpleNamespace(wait=fail)
+            with pytest.raises(ArithmeticError):
+                supervisor.replace()
+        point(current, "v1")
+        until(lambda: served(supervisor, 3) == {2}, 60)
+
+
+def test_a_replace_takes_no_session_of_a_later_one_that_was_cancelled(current, tmp_path):
+    async def replace_twice():
+        first = asyncio.create_task(supervisor.replace_async())
+        assert await asyncio.to_thread(last_of_first.reached.wait, 60)
+        point(current, write(tmp_path / "v3", 3))
+        second = asyncio.create_task(cancel_replace(supervisor, loads.hold()))
+        await asyncio.to_thread(until, lambda: supervisor._roster.version == 2, 60)
+        last_of_first.go.set()
+        await asyncio.gather(first, second)
+
+    with oarlock.Supervisor(loads := HeldLoads(current), 1, replicas=2) as supervisor:
+        assert served(supervisor, 2) == {1}
+        point(current, "v2")
+        last_of_first = loads.hold(skipped=1)
+        asyncio.run(replace_twice())
+        assert served(supervisor, 2) == {2}
 
 
 @pytest.mark.parametrize("is_updated", [False, True])

@@ -102,7 +102,7 @@ class Supervisor(Generic[_T]):
         self._id = secrets.token_hex(8)
         set_up = partial(_with_kept_values, set_up, roster)
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
-        self._builder = Builder(set_up, on_failure, workers, options, roster.is_awaited)
+        self._builder = Builder(set_up, on_failure, workers, options)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
 
     @property
@@ -182,7 +182,8 @@ class Supervisor(Generic[_T]):
     def replace(self) -> None:
         """Discards the standbys, and switches each replica in turn to a new session. Waits as `use` does.
 
-        An old session serves until its switch. If this raises, those that it has not reached go on serving.
+        An old session serves until its switch. If this raises before the first switch, nothing has changed.
+        After it, the other replicas follow in the background.
         """
         self._wait(Waiter(self._patience_s, replaces=True))
 
