@@ -15,7 +15,9 @@ PROMPTS = "The capital of France is", "def fibonacci(n):", "A", "It was a dark a
 @pytest.mark.parametrize("mode", ["--enforce-eager", "--no-enforce-eager"], ids=["eager", "compiled"])
 @pytest.mark.parametrize(("model", "workers"), [(GPT2, 2), (SMOL, 3)], ids=["gpt2", "smol"])
 def test_tokens_equal_those_of_vllms_own_executor(model, workers, mode):
-    threads = {"OMP_NUM_THREADS": "2", "KMP_BLOCKTIME": "0"}
+    # The number of threads changes a product's last bits, and Oarlock's workers take one if cores are few.
+    has_cores = len(os.sched_getaffinity(0)) >= 6 * workers
+    threads = {"OMP_NUM_THREADS": "2" if has_cores else "1", "KMP_BLOCKTIME": "0"}
     with (
         Server(model, workers, mode, executor="mp", VLLM_CPU_OMP_THREADS_BIND="nobind", **threads) as own,
         Server(model, workers, mode, **threads) as local,
