@@ -42,11 +42,11 @@ Lines in libraries do not, since hosts may have different builds of those.
 
 The runtime's own calls cannot end a generation in this way. Pushes, restores, saves and `recover()` are marked as loads or reads, and a fetch is no call. The chat example's one bare call for a request, which copies pages for a save, is now a step.
 
-The rule about withdrawals holds with one stream too. There the program need never get an error: a deadline took rank 1's half of a swap, and the next sum gave 101.
+The rule about withdrawals holds with one stream too. There the program need never get an error: a deadline could take rank 1's half of a swap, and the next sum would succeed.
 
 ## The second rule
 
-The trial ended the generation, and compared a tag only with the previous value that had passed between two commands. Two programs get through that:
+The trial ended the generation, and compared a tag only with the previous value that had passed between two commands. By reading, two programs get through that:
 
 - Requests of one command each use tag 7. One skips its `recv`. The next takes its value, since 7 is higher than the 0 with which the link began. So values within one command now count.
 - Under `torch.distributed` a tag is a filter. A command receives tags 0 to 2 of its own, and then tag 3 of the command before. So the mark is the highest tag, and not the last.
@@ -56,6 +56,7 @@ A route calls Python only for a command's first value, so it raises the mark its
 A tag names a request, but not a version: a swap between two tagged stages still gave 101. Every worker sees a stream's blocks and barriers at the same commands, so a bare value now carries the latest, in the field that a step's value uses for its step.
 
 `recover()` used to refuse if another thread might be between two bare stages, for which every command's issuer was recorded. Now the rest of such a request is refused by itself, or meets the wrong tag. The mark survives `recover()`, or a program with a constant tag would pass once after each.
+The price is that another thread's `recover()` between two tagged stages discards their value, which ends the generation. In a random test with one stream and untagged bare pipelines beside steps, 3 of 8 sessions ended with `WorkerStuck`, probably for that reason. No answer was wrong.
 
 ## The third rule
 
