@@ -55,8 +55,11 @@ A route calls Python only for a command's first value, so it raises the mark its
 
 A tag names a request, but not a version: a swap between two tagged stages still gave 101. Every worker sees a stream's blocks and barriers at the same commands, so a bare value now carries the latest, in the field that a step's value uses for its step.
 
-`recover()` used to refuse if another thread might be between two bare stages, for which every command's issuer was recorded. Now the rest of such a request is refused by itself, or meets the wrong tag. The mark survives `recover()`, or a program with a constant tag would pass once after each.
-The price is that another thread's `recover()` between two tagged stages discards their value, which ends the generation. In a random test with one stream and untagged bare pipelines beside steps, 3 of 8 sessions ended with `WorkerStuck`, probably for that reason. No answer was wrong.
+`recover()` used to refuse if another thread might be between two bare stages, for which every command's issuer was recorded. Now the rest of such a request is refused by itself. The mark survives `recover()`, or a program with a constant tag would pass once after each.
+
+At first, another thread's `recover()` between two tagged stages discarded their value, and the `recv` waited until `WorkerStuck`, or met the next tag and ended the generation. An independent check, run by a model, found that.
+Workers now exchange, in `recover()`, the tags of what was dropped or refused, and refuse one later `recv` for each. Another request's tag is a refusal too. They keep exact tags and not the highest, since links may count differently.
+A stage that raises before its `send` never shows its tag, so that case is open. Refusing the next `recv` from any such sender would also refuse a good request that is issued last stage first.
 
 ## The third rule
 

@@ -1,8 +1,6 @@
 """Outside a step, a value goes only to the command that sent it, unless a rising tag names its request."""
 
-import asyncio
 import contextlib
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -11,6 +9,7 @@ import oarlock
 from oarlock._collectives.context import current
 from tests.collectives.test_revoked_messages import REFUSED, failing_session, outcome
 from tests.support.sessions import open_session
+from tests.support.steps import InSteps, see_errors
 
 FORMS = {"pickled": int, "by a route": np.array}
 
@@ -50,14 +49,15 @@ def test_a_links_first_value_needs_a_tag_too():
 @pytest.mark.parametrize("skipped", ["send", "recv"])
 def test_rising_tags_show_a_skipped_call(skipped, form):
     answers = {}
-    with pytest.raises(oarlock.CollectiveMismatch, match="expected tag"), oarlock.Session(2) as session:
+    with failing_session(2) as session:
         for x in range(1, 6):
             if (x, skipped) != (4, "send"):
                 session.on(0).send(exchange, FORMS[form](x), x)
             if (x, skipped) != (4, "recv"):
-                answers[x] = session.on(1).call(receive, x).fetch()
-        session.sync()
-    assert all(each.exception() or each.result() == x for x, each in answers.items())
+                answers[x] = session.on(1).call(receive, x)
+        assert [outcome(each) for each in answers.values()] == [1, 2, 3, *[REFUSED] * (len(answers) - 3)]
+        with pytest.raises(oarlock.CommandError, match=r"expected tag [45], and met another request's"):
+            [*answers.values()][3].get()
 
 
 @pytest.mark.parametrize("form", FORMS)
@@ -118,17 +118,55 @@ def test_an_irecv_gets_no_other_commands_value_unless_its_tag_rises():
         assert got == [1, 2, 3, REFUSED]
 
 
-@pytest.mark.parametrize("by", ["a thread", "a task"])
-def test_anothers_recover_between_two_bare_stages_shifts_nothing(by):
-    with pytest.raises(oarlock.CollectiveMismatch, match="expected tag 1"), oarlock.Session(2) as session:
+def relay(form, tag):
+    value = oarlock.recv(oarlock.rank() - 1, tag=tag) if oarlock.rank() else FORMS[form](tag)
+    return int(value) if oarlock.rank() == 2 else oarlock.send(value, oarlock.rank() + 1, tag=tag)
+
+
+@pytest.mark.parametrize("form", FORMS)
+@pytest.mark.parametrize("issued", [1, 2])
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 1, 0)])
+@pytest.mark.parametrize("failure", ["none", "before the request", "after its first stages"])
+def test_a_recover_between_tagged_stages_refuses_that_request_and_ends_nothing(failure, order, issued, form):
+    def stages(tag, ranks):
+        return {rank: session.on(rank).call(relay, form, tag) for rank in ranks}
+
+    with failing_session(3) as session:
+        for tag in 1, 2:
+            assert outcome(stages(tag, order)[2]) == tag
+        if failure == "before the request":
+            InSteps(session).send(int, "x")
+        refs = stages(3, order[:issued])
+        if failure == "after its first stages":
+            InSteps(session).send(int, "x")
+        for _ in range(2):
+            session.recover()
+        refs |= stages(3, order[issued:])
+        assert [*map(outcome, refs.values())] and outcome(refs[2]) == REFUSED
+        session.recover()
+        see_errors(session)
+        assert outcome(stages(4, order)[2]) == 4
+
+
+def test_a_retry_with_a_lost_tag_is_refused_only_once():
+    with failing_session(2) as session:
         session.on(0).send(exchange, 1, 1)
-        with ThreadPoolExecutor(1) as other:
-            other.submit(
-                session.recover if by == "a thread" else lambda: asyncio.run(session.aio.recover())
-            ).result()
-        first = session.on(1).call(receive, 1)
-        session.on(0).send(exchange, 2, 2)
-        pytest.fail(f"it got {first.get()}")
+        got = []
+        for _ in range(2):
+            session.recover()
+            see_errors(session)
+            answer = session.on(1).call(receive, 1)
+            session.on(0).send(exchange, 1, 1)
+            got.append(outcome(answer))
+        assert got == [REFUSED, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="that stage never showed its tag")
+def test_a_recover_after_a_bare_stage_that_raised_leaves_no_recv_waiting():
+    with oarlock.Session(2, stall_timeout_s=2) as session:
+        assert outcome(session.on(0).call(int, "x")) == "ValueError"
+        session.recover()
+        assert outcome(session.on(1).call(receive, 1)) == REFUSED
 
 
 @pytest.mark.parametrize("form", FORMS)

@@ -101,9 +101,10 @@ def test_threads_that_share_a_link_lose_and_repeat_nothing(session):
     "options", [{"tag": 1}, {"out": np.zeros(6)}, {"out": np.zeros((3, 2))}, {"out": np.zeros((2, 3), "i8")}]
 )
 def test_a_recv_that_differs_is_a_mismatch(session, options):
-    session.on(0).call(oarlock.send, np.ones((2, 3)), 1).gather()
-    with pytest.raises(oarlock.CollectiveMismatch, match="but rank 0 sent"):
-        session.on(1).call(lambda: oarlock.recv(0, **options)).gather()
+    with session.step():
+        session.on(0).call(oarlock.send, np.ones((2, 3)), 1).gather()
+        with pytest.raises(oarlock.CollectiveMismatch, match="but rank 0 sent"):
+            session.on(1).call(lambda: oarlock.recv(0, **options)).gather()
 
 
 def test_a_pickle_is_not_taken_for_an_array_of_its_bytes(session):
