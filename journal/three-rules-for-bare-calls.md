@@ -74,6 +74,6 @@ A step may be waiting for the very call that waits for it, so that gives up afte
 
 ## Cost
 
-None was timed. A usual call does less, since it no longer notes its issuer. Programs change where they passed untagged values between bare calls, or let a bare call for some workers fail beside a second stream: about 90 tests did.
+None was timed. A usual call does less, since it no longer notes its issuer. Programs change where they passed untagged values between bare calls, or let a bare call for some workers fail beside a second stream: over 100 tests did.
 
 [What these rules cannot close](state-that-no-runtime-can-see.md) has its own entry.
