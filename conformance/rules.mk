@@ -5,7 +5,7 @@ CONFORMANCE_VENV ?= .venv-conformance
 
 $(CONFORMANCE_VENV)/installed: pyproject.toml setup.py conformance/rules.mk $(NATIVE)
 	test -x $(@D)/bin/python || $(PYTHON) -m venv $(@D)
-	$(@D)/bin/pip install --quiet --editable '.[demo]' pytest pytest-timeout pytest-xdist markdown-it-py openai accelerate pandas pydantic scikit-learn transformers torch==2.13.0
+	$(@D)/bin/pip install --quiet --editable '.[demo]' pytest pytest-timeout pytest-xdist markdown-it-py openai accelerate attrs pandas pydantic scikit-learn transformers torch==2.13.0
 	touch $@
 
 conformance: $(CONFORMANCE_VENV)/installed

@@ -252,6 +252,85 @@ def test_a_scripts_subclass_acts_as_it_does_on_the_controller(session, case):
     assert session.call(f).get() == f() == session.call(f).get()
 
 
+USED_BESIDE_A_DEPTH = {
+    "a model with an enum": """
+        class Mode(enum.Enum): FAST, SLOW = 1, 2
+        class Made(BaseModel):
+            mode: Mode = Mode.FAST
+            def answer(self): return self.model_dump_json(), Made.model_json_schema(), errors(Made, mode=3)
+    """,
+    "a model whose field is assigned": """
+        class Made(BaseModel, validate_assignment=True):
+            size: int = 1
+            def answer(self):
+                self.size = "2"
+                return self.size
+    """,
+    "a signature": """
+        import inspect
+        @pydantic.dataclasses.dataclass
+        class Made:
+            size: int = 1
+            def answer(self): return str(inspect.signature(Made))
+    """,
+    "attrs": """
+        import attrs
+        @attrs.define
+        class Made:
+            size: int = attrs.field(default="1", converter=int, validator=attrs.validators.gt(0))
+            def answer(self):
+                self.size = "2"
+                return repr(self)
+    """,
+    "autocast": """
+        class Made(nn.Module):
+            @torch.autocast("cpu", dtype=torch.bfloat16)
+            def answer(self): return (torch.ones(1, 1) @ torch.ones(1, 1)).dtype
+    """,
+    "once_differentiable": """
+        class Twice(torch.autograd.Function):
+            @staticmethod
+            def forward(ctx, x): return x * 2
+            @staticmethod
+            @torch.autograd.function.once_differentiable
+            def backward(ctx, grad): return -grad
+        class Made:
+            def answer(self):
+                Twice.apply(x := torch.ones(1, requires_grad=True)).backward()
+                return x.grad.item()
+    """,
+    "a type alias": """
+        Row = list[float | None]
+        class Made:
+            def answer(self): return typing.get_args(Row)
+    """,
+    "a model of transformers": """
+        class Made(transformers.PreTrainedModel):
+            def __init__(self): super().__init__(transformers.PreTrainedConfig())
+            def answer(self): return self._can_set_attn_implementation()
+    """,
+}
+
+
+@pytest.mark.parametrize("case", USED_BESIDE_A_DEPTH)
+def test_using_a_librarys_class_does_not_change_it(case, monkeypatch):
+    monkeypatch.setattr("inspect.getsource", lambda _: "")  # transformers reads a script's file.
+    script = script_of(textwrap.dedent(USED_BESIDE_A_DEPTH[case]) + "def f(): return Made().answer()")
+    with oarlock.Session(workers=1, depth=2) as session:
+        for _ in range(2):
+            assert session.call(script["f"]).get() == script["f"]()
+
+
+@pytest.mark.xfail(strict=True, raises=oarlock.Refused, reason="PyTorch wraps `step` at the first object")
+def test_a_first_optimizer_on_the_controller_does_not_change_its_class():
+    f = script_of("""
+        class Plain(torch.optim.SGD): pass
+        def f(): return len(Plain([torch.ones(1)]).param_groups)
+    """)["f"]
+    with oarlock.Session(workers=1, depth=2) as session:
+        assert session.call(f).get() == f() == session.call(f).get()
+
+
 def test_the_cases_cover_every_hook_that_is_allowed():
     made = [
         each for source in CASES.values() for each in script_of(source).values() if isinstance(each, type)

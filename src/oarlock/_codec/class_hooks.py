@@ -40,6 +40,19 @@ _EACH_PROCESS_HAS_ITS_OWN = {
     "__pydantic_parent_namespace__": "ModelMetaclass",
 }
 """Attributes that do not travel, each with the metaclass that sets it."""
+_MEMO: dict[str, Any] = {}
+"""Travels in place of the table that a pydantic model fills as its objects' fields are assigned."""
+
+
+def settle(cls: type[Any]) -> None:
+    """Has libraries store now what they would at a first use, which would then count as a change."""
+    for name in ("_can_set_attn_implementation", "_can_set_experts_implementation"):
+        if any(name in vars(each) and each.__module__.startswith("transformers.") for each in cls.__mro__):
+            getattr(cls, name)()
+
+
+def without_memos(attributes: dict[str, Any]) -> dict[str, Any]:
+    return attributes | dict.fromkeys(attributes.keys() & {"__pydantic_setattr_handlers__"}, _MEMO)
 
 
 def check(cls: type) -> None:

@@ -32,6 +32,8 @@ Imports = tuple[str | None, ...]
 build = build_function
 """Makes a function that has captured nothing yet. `fill` comes second, so that it can capture itself."""
 
+_MAKERS_OF_METHODS = "attr.", "pydantic.", "torch.autograd.function"
+"""Their closures end up in scripts' classes. What those capture is not the program's to change."""
 _MODULE_GLOBALS = ("__name__", "__package__", "__path__", "__file__")
 _LABELS = ("__name__", "__qualname__", "__module__", "__doc__")
 _ATTRIBUTES = ("__defaults__", "__kwdefaults__", "__dict__")
@@ -104,10 +106,10 @@ def split_globals(
 
 
 def library_of(function: FunctionType) -> str:
-    """The standard module whose globals the function has, if any. The receiver uses its own."""
-    name = function.__globals__.get("__name__")
-    is_standard = type(name) is str and name.partition(".")[0] in sys.stdlib_module_names
-    return str(name) if is_standard and vars(sys.modules.get(str(name), sys)) is function.__globals__ else ""
+    """The standard or known module whose globals the function has, if any. The receiver uses its own."""
+    name = str(function.__globals__.get("__name__"))
+    is_known = name.partition(".")[0] in sys.stdlib_module_names or name.startswith(_MAKERS_OF_METHODS)
+    return name if is_known and vars(sys.modules.get(name, sys)) is function.__globals__ else ""
 
 
 def _check_if_a_modules(function: FunctionType) -> bool:

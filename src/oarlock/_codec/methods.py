@@ -68,7 +68,7 @@ def method_uid(record: ClassRecord, method: FunctionType) -> bytes:
 
 
 def is_fixed(method: FunctionType) -> bool:
-    """Whether the standard library made it. It then has no variables: what it captures is sent once."""
+    """Whether a known library made it. It then has no variables: what it captures is sent once."""
     return is_generated(method) or bool(functions.library_of(method))
 
 
