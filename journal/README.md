@@ -874,5 +874,6 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A lapsed lease that was not counted](a-lapse-that-was-not-counted.md) | Only the death of the test's paused controller gave those figures |
 | [An old lambda brought a hidden constant to new code](an-old-lambda-brings-a-hidden-constant.md) | Closures, defaults, their makers and absent globals are now compared. |
 | [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Only Oarlock's unread errors failed an update. |
+| [Ordinary programs on 0.9.0](ordinary-programs-on-0.9.md) | Libraries change a script's classes as they use them, and that was refused. |
 | [A fourth check of 0.8.0](a-fourth-check-of-0.8.md) | What it found, and the much that it did not cover |
 | [vLLM's tokens differed on four cores](vllms-tokens-differed-on-four-cores.md) | The test gave the two executors different numbers of threads. |

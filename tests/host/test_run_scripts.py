@@ -420,3 +420,15 @@ def test_a_job_fails_if_it_kills_a_program_and_is_not_run_again(tmp_path):
     status, _, errors = finish(tmp_path, source, *RUN, "--max-restarts", "1")
     assert status == 1 and "what the scripts left running was killed: sleep" in errors
     assert "restart" not in errors
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an idle pool looks like one that is writing")
+def test_a_script_that_skips_its_exit_handlers_may_leave_an_idle_pool(tmp_path):
+    source = """
+        import concurrent.futures, multiprocessing
+        pool = concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+        pool.submit(int).result()
+        os._exit(0)
+    """
+    assert finish(tmp_path, source, *RUN)[0] == 0
