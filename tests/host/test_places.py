@@ -17,6 +17,7 @@ import oarlock
 from tests.support import sessions as rig
 from tests.support.held_back import held_back
 from tests.support.processes import until
+from tests.support.steps import InSteps, see_errors
 
 
 @pytest.fixture
@@ -149,6 +150,56 @@ def test_each_stream_follows_a_new_path_and_waits_for_no_other(gate, tmp_path, m
         for stream in streams:
             assert stream.call(lambda: __import__("added_late").VALUE).gather() == [7, 7]
         gate.open()
+
+
+def whose_twin(name="twin"):
+    return importlib.import_module(name).whose()
+
+
+@pytest.mark.parametrize(
+    ("how", "name"),
+    [("a folder", "twin"), ("a folder", "spaced.twin"), ("a removal", "twin"), ("a file", "twin")],
+)
+def test_a_change_of_path_under_another_streams_command_gives_its_ranks_no_two_files(
+    folders, gate, monkeypatch, how, name
+):
+    def load():
+        gate.wait([1])
+        (folders[0] / "loaded").write_text(whose := whose_twin(name))
+        return whose
+
+    sys.path.append(str(folders[1]))
+    with oarlock.Session(2) as session:
+        other = InSteps(session.stream())
+        loading = other.call(load)
+        until((folders[0] / "loaded").exists)
+        if how == "a file":
+            import_file(name, folders[1] / "twin.py")
+        else:
+            sys.path.insert(0, str(folders[1])) if how == "a folder" else sys.path.remove(str(folders[0]))
+        session.call(int).gather()
+        gate.open()
+        for ref in loading, other.call(load):
+            with pytest.raises(oarlock.CommandError, match=r"come to mean .*/b/.*restart\(\)"):
+                ref.get(1)
+        see_errors(session)
+        with session.restart() as second:
+            assert second.call(load).gather() == ["b", "b"]
+
+
+def test_it_refuses_no_module_that_keeps_its_file(folders, monkeypatch):
+    importlib.import_module("twin")
+    (folders[1] / "fresh").mkdir()
+    (folders[1] / "fresh/__init__.py").touch()
+    shutil.copy(folders[1] / "twin.py", folders[1] / "fresh")
+    with oarlock.Session(2) as session:
+        other = session.stream()
+        monkeypatch.syspath_prepend(folders[1])
+        for stream in session, other:
+            assert [stream.call(whose_twin, name).gather() for name in ("twin", "fresh.twin")] == [
+                ["a", "a"],
+                ["b", "b"],
+            ]
 
 
 def test_workers_enter_a_folder_that_has_taken_the_old_ones_name(folders, monkeypatch):

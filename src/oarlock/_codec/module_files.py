@@ -38,7 +38,7 @@ def _root_of(module: str) -> tuple[str, str] | None:
 
 
 @functools.lru_cache(maxsize=4096)
-def _finds(path: tuple[str, ...], root: str, file: str | bytes) -> bool | None:
+def finds(path: tuple[str, ...], root: str, file: str | bytes) -> bool | None:
     """Whether the path leads to that file for the module. None if it leads to none."""
     folders: Sequence[str] = path
     for name in outermost_first(root):
@@ -51,7 +51,7 @@ def _finds(path: tuple[str, ...], root: str, file: str | bytes) -> bool | None:
 
 
 def _finds_another(path: tuple[str, ...], root: str, file: str) -> bool:
-    return _finds(path, root, file) is False
+    return finds(path, root, file) is False
 
 
 _paths_used: set[tuple[str, ...]] = set()
@@ -69,7 +69,7 @@ class Searched:
     def add(self, path: tuple[str, ...]) -> None:
         self._paths = (*(each for each in self._paths if each != path), path)
         _paths_used.add(path)
-        _finds.cache_clear()
+        finds.cache_clear()
 
     def disputes(self, root: str, file: str) -> bool:
         if root not in self._disputed and any(_finds_another(path, root, file) for path in self._paths):
@@ -86,7 +86,7 @@ class Searched:
     def first_files(self) -> dict[str, bytes]:
         """`shadowed_files` for a start, but for code that workers have run and that a new path replaces."""
         hidden, paths = self.shadowed_files(list(sys.modules)).items(), _paths_used.copy()
-        return {name: file for name, file in hidden if not any(_finds(each, name, file) for each in paths)}
+        return {name: file for name, file in hidden if not any(finds(each, name, file) for each in paths)}
 
 
 def imported_by_file() -> list[str]:
@@ -124,14 +124,14 @@ class _ChosenFiles:
         return spec_from_file_location(name, file) if file and os.path.isfile(file) else None
 
 
-_chosen = _ChosenFiles()
+chosen = _ChosenFiles()
 
 
 def choose_files(files: Sequence[tuple[str, bytes]]) -> None:
     """Has later imports of those modules take those files, where this host has them."""
-    _chosen.by_name.update((name, os.fsdecode(file)) for name, file in files)
-    if files and _chosen not in sys.meta_path:
-        sys.meta_path.insert(0, _chosen)
+    chosen.by_name.update((name, os.fsdecode(file)) for name, file in files)
+    if files and chosen not in sys.meta_path:
+        sys.meta_path.insert(0, chosen)
 
 
 def import_exactly(name: str) -> ModuleType:

@@ -85,6 +85,8 @@ class Place(NamedTuple):
     """As in the `Environment`."""
     identity: tuple[int, ...] = ()
     """Tells apart directories that have had one name. Empty for the first."""
+    may_overtake: bool = False
+    """Whether other streams may be running older commands."""
 
 
 class Preparing(Struct):
