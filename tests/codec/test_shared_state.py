@@ -1,12 +1,14 @@
 """What streams share is fixed once they overlap, so a command sees one version of it on every rank."""
 
 import asyncio
+import contextlib
 import gc
 import importlib
 import itertools
 import random
 import sys
 import textwrap
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,15 +85,29 @@ def traffic(script, streams, objects, seed):
 
 @pytest.mark.parametrize("callers", ["one thread", "threads", "tasks"])
 @pytest.mark.parametrize("seed", range(2))
-def test_every_sum_is_of_one_version_whatever_other_callers_change(callers, seed):
+@pytest.mark.parametrize("has_streams", [False, True])
+def test_every_sum_is_of_one_version_whatever_other_callers_change(has_streams, callers, seed):
+    refusal = contextlib.suppress(*[oarlock.Refused] * has_streams)
+
+    def open_streams_later(calls):
+        """So that they open amid changes."""
+        for index, call in enumerate(calls):
+            if has_streams and index == 90:
+                streams.append(session.stream())
+            yield call
+
     def issue(calls):
-        refs = [(name, getattr(target, name)(*args)) for target, name, *args in calls]
+        refs = []
+        for target, name, *args in calls:
+            with refusal:
+                refs.append((name, getattr(target, name)(*args)))
         return [ref for name, ref in refs if name == "call"]
 
     async def issue_from_task(calls):
         refs = []
         for target, name, *args in calls:
-            refs.append((name, await getattr(target.aio, name)(*args)))
+            with refusal:
+                refs.append((name, await getattr(target.aio, name)(*args)))
             await asyncio.sleep(0)
         return [ref for name, ref in refs if name == "call"]
 
@@ -102,14 +118,14 @@ def test_every_sum_is_of_one_version_whatever_other_callers_change(callers, seed
     with oarlock.Session(3) as session, ThreadPoolExecutor(3) as pool:
         objects = session.put([script["Model"](), script["Mutable"]()])
         streams = [session]
-        plans = [traffic(script, streams, objects, 3 * seed + each) for each in range(3)]
+        plans = [open_streams_later(traffic(script, streams, objects, 3 * seed + each)) for each in range(3)]
         if callers == "tasks":
             issued = asyncio.run(issue_from_tasks())
         else:
             issued = list((pool.map if callers == "threads" else map)(issue, plans))
         sums = [set.union(*ref.gather()) for refs in issued for ref in refs]
     assert [each for each in sums if len(each) > 1] == []
-    assert len(set.union(*sums)) > 20
+    assert len(set.union(*sums)) > (5 if has_streams else 20)
 
 
 def test_a_class_that_changes_while_a_call_is_captured_gives_all_ranks_one_version():
@@ -143,6 +159,25 @@ def test_ctrl_c_never_lets_a_change_reach_only_some_ranks(change):
                 steps.append(session.call(script["step"], objects))
                 (_,), (_,), (last,) = (set.union(*each.gather(20)) for each in steps)
                 assert max(last) == 2 * turn
+    """
+    sweep(source, change)
+
+
+@pytest.mark.parametrize("change", [0, 2])
+def test_ctrl_c_never_lets_a_change_pass_beside_another_stream(change):
+    source = """
+        from tests.codec.test_shared_state import VERSIONS, run
+        import contextlib
+        script, stride = run(VERSIONS), 5 if int(sys.argv[1]) else 41
+        with oarlock.Session(2) as session:
+            other, objects = session.stream(), session.put([script["Model"]()])
+            def change():
+                with contextlib.suppress(oarlock.Refused):
+                    other.send(script["Model"])
+            for turn in rounds():
+                script["CHANGES"][int(sys.argv[1])](turn + 1)
+                interrupted(change), change()
+                assert other.call(script["step"], objects).gather(20) == [{(0,) * 6}] * 2
     """
     sweep(source, change)
 
@@ -294,6 +329,22 @@ def test_a_change_that_no_worker_could_load_is_not_tried_again_beside_another_st
         assert other.call(lambda model: model.scale(), model).gather() == [1, 1]
 
 
+@pytest.mark.parametrize("method", ["lambda self: NEW", "lambda self, *, new=1: new"])
+def test_a_new_methods_variable_is_a_change_though_its_first_call_failed(method):
+    script = run("class Model:\n def scale(self): return 0", NEW=1)
+    cls = script["Model"]
+    with oarlock.Session(2) as session:
+        model = session.call(cls)
+        cls.scale = eval(method, script)
+        with pytest.raises(TypeError, match="cannot pickle"):
+            session.call(cls.scale, threading.Lock())
+        script["NEW"] = 100
+        (cls.scale.__kwdefaults__ or {}).update(new=100)
+        with pytest.raises(oarlock.Refused, match="fixed once"):
+            session.stream().send(cls)
+        assert session.call(lambda model: model.scale(), model).gather() == [1, 1]
+
+
 @pytest.mark.parametrize("decorator", ["", "@functools.wraps(lambda: 0)"])
 def test_an_attribute_that_workers_give_a_helper_stays(decorator):
     cls = run(f"""
@@ -418,3 +469,16 @@ def test_a_change_that_waits_for_a_step_is_refused_if_a_second_stream_opens_mean
             until(lambda: session._sequencer.steps.held_until_s)
             session.stream()
         assert isinstance(changing.exception(60), oarlock.Refused)
+
+
+@pytest.mark.parametrize("use", ["TABLE.append(0)", "helper()", "global TABLE; TABLE = 0"])
+def test_the_refusal_names_each_kind_of_mutable_variable(use):
+    source = (
+        f"TABLE = {0 if 'global' in use else []}\ndef helper(): TABLE\nclass Model:\n def step(self): {use}"
+    )
+    step = run(source)["Model"].step
+    with oarlock.Session(1) as session:
+        session.call(step, None).get()
+        for stream in (session.stream(), session) * 3:
+            with pytest.raises(oarlock.Refused, match=f"'{'helper' if 'helper' in use else 'TABLE'}'"):
+                stream.send(step, None)

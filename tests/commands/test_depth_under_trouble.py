@@ -130,6 +130,48 @@ def test_of_a_crowd_of_tasks_that_wait_for_a_step_only_the_next_keeps_the_loop_b
         asyncio.run(main())
 
 
+@pytest.mark.parametrize("by", ["cancel", "a deadline"])
+@pytest.mark.parametrize("size", [1, 300_000])
+@pytest.mark.parametrize("ranks", [[0, 1], [0]])
+def test_no_method_runs_without_the_mutable_variable_that_a_withdrawn_command_had(gate, size, ranks, by):
+    table, offset = {"version": 1, "weights": [0.5] * size}, 1
+
+    class Model:
+        scale = 1
+
+        def read(self):
+            return self.scale, table["version"], offset
+
+    def spoil():
+        Model.read = None
+
+    with oarlock.Session(2, depth=1) as session:
+        session.send(gate.wait)
+        with session.deadline(600 if by == "cancel" else 0), session.step():
+            future = session.on(ranks).call(spoil).fetch()
+        assert future.cancel() if by == "cancel" else isinstance(future.exception(60), oarlock.Expired)
+        gate.open()
+        with pytest.raises(oarlock.Refused, match="fresh copy of the mutable variable 'table'"):
+            session.call(Model().read)
+        assert session.call(add_up).get() == 2
+
+
+def test_a_call_that_was_captured_before_the_first_depth_brings_no_change_that_could_be_lost():
+    table = [0]
+
+    class Model:
+        def read(self):
+            return table[0]
+
+    with oarlock.Session(2) as session:
+        model, table[0] = session.call(Model), 1
+        captured = session._queue.capture(session._ranks, id, (Model,), {})  # As a waiting `aio` call is.
+        session.stream(depth=1)
+        with pytest.raises(oarlock.Refused, match="'table'"):
+            session.send(captured)
+        assert session.call(lambda model: model.read(), model).gather(60) == [0, 0]
+
+
 def test_a_step_that_is_open_at_the_first_depth_is_not_half_withdrawn(gate):
     with oarlock.Session(2, on_error=id) as session:
         with session.step():

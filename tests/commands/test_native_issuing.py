@@ -84,3 +84,16 @@ def test_no_call_gets_the_value_that_follows_a_stage_withdrawn_at_its_call(local
     assert withdrawn.command == 0
     with pytest.raises(oarlock.CommandError, match="MessageRefused"):
         later.get()
+
+
+def test_nor_does_a_natively_issued_one_while_the_lines_thread_is_late(local, waiting):
+    assert waiting.fetch().cancel()
+    local.on(0).send(oarlock.send, "warm", 1, tag=1)
+    assert local.on(1).call(oarlock.recv, 0, tag=1).get() == "warm"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(local._queue.gate.admission, "_wake_all", bool)
+        withdrawn = InSteps(local).on(0).call(oarlock.send, waiting, 1)
+        later = local.on(1).call(oarlock.recv, 0).fetch()
+        local.on(0).send(oarlock.send, "another request's", 1)
+    assert withdrawn.command == 0
+    assert "MessageRefused" in str(later.exception(60))

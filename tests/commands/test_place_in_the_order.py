@@ -124,7 +124,7 @@ def test_a_call_that_a_swap_overtakes_does_not_put_the_old_variables_back(old, n
         assert session.call(lambda model: model.apply(1), model).gather() == [new] * 2
 
 
-@pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2]), (1, 1)])
+@pytest.mark.parametrize(("old", "new"), [(1, 2), ([1], [2]), (1, 1), ([1], [1])])
 @pytest.mark.parametrize("is_scatter", [False, True])
 def test_such_an_aio_call_is_refused_unless_they_are_unchanged_constants(old, new, is_scatter):
     cls, set_factor = scaler()
@@ -141,7 +141,7 @@ def test_such_an_aio_call_is_refused_unless_they_are_unchanged_constants(old, ne
             await asyncio.sleep(0)
             set_factor(new)
             await session.aio.send(cls.apply, model)
-        if old == new:
+        if old == new == 1:
             assert (await request).get() == new
         else:
             with pytest.raises(oarlock.Refused, match=r"'factor'.*make the call again"):

@@ -57,6 +57,16 @@ def test_a_thread_may_run_a_coroutine_on_an_updates_loop():
         assert ask(supervisor) == 1
 
 
+def test_an_update_fails_if_only_a_threads_future_shows_it_the_error_of_a_coroutine(tmp_path):
+    async def fn(model):
+        loading = model.session.aio.load_checkpoint(tmp_path / "absent.safetensors")
+        future = asyncio.run_coroutine_threadsafe(loading, asyncio.get_running_loop())
+        assert await asyncio.to_thread(future.exception, 30)
+
+    with oarlock.Supervisor(Model, 1) as supervisor, pytest.raises(FileNotFoundError, match="absent"):
+        supervisor.update(fn)
+
+
 def test_an_update_succeeds_if_it_reads_the_error_of_a_coroutine_that_a_thread_ran(tmp_path):
     async def fn(model):
         def load():

@@ -54,6 +54,20 @@ def check_script_markers(value):
     assert value[0] == own_markers() and type(value[1]) is object
 
 
+Span = collections.namedtuple("Span", "start stop")
+SPAN, FROZEN = Span(0, object()), types.MappingProxyType({Phase.IDLE: object(), Slots: object()})
+ORDERED = collections.deque([collections.OrderedDict(pad=object())])
+NESTED = {name: {"end": object()} for name in ("pending", "done")}
+
+
+def held_markers(rank, workers):
+    return [SPAN.stop, *FROZEN.values(), ORDERED[0]["pad"], NESTED["done"]["end"]]
+
+
+def check_held_markers(value):
+    assert value == held_markers(1, 2)
+
+
 def sent_markers(rank, workers):
     return SENT
 

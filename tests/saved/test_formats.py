@@ -99,7 +99,8 @@ def test_stored_objects_get_the_restoring_scripts_classes_and_keep_their_own_fun
 
 
 @pytest.mark.parametrize(
-    "name", ["script_markers", "sent_markers", "module_markers", "namesakes", "shared", "functions"]
+    "name",
+    ["script_markers", "held_markers", "sent_markers", "module_markers", "namesakes", "shared", "functions"],
 )
 def test_a_value_of_format_2_finds_what_it_needs_in_the_next_run(fleet, name):
     script = stored_script.__file__.replace("_script", "_program")
