@@ -63,7 +63,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Streams and a method's globals](streams-and-a-methods-globals.md) | Each stream had its own view of them. The next entry replaced that. |
 | [What streams share changes only between commands](shared-state-changes-between-commands.md) | A change to a class, its variables, the directory or the path goes between two barriers. |
 | [A global that is also a class's attribute](a-global-that-is-a-classs-attribute.md) | A dict, list or set with both names arrives as one object. |
-| [A class's shared object arrives as one, or is refused](one-object-or-a-refusal.md) | No class in use may keep another copy. A redefined class still does. |
+| [A class's shared object arrives as one, or is refused](one-object-or-a-refusal.md) | No class in use may keep another copy. |
+| [A class that is defined again takes the earlier one's copy](a-class-that-is-defined-again.md) | If the two copies differ, only the earlier name is refused. A dropped class still keeps its own. |
 | [A variable that holds its own class](a-variable-that-holds-its-own-class.md) | A worker stores such a variable only once it is whole. |
 | [Only tested class hooks travel](only-tested-class-hooks-travel.md) | A script's class is refused if a library's untested hook took part in making it. |
 | [A module that travels by value has no state](a-copied-module-has-no-state.md) | One with an assigned or mutable global is refused. |

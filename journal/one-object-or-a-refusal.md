@@ -42,7 +42,7 @@ The first version also kept no start for a repeated call that reads a shared sim
 
 **What is no such case.** A call that does not name a class leaves it as it was. If the controller has since put a global into that class, the call's copy is the only one on the workers, and ends with the call, as any global's does.
 
-## Still open: a class that was defined again, or dropped
+## Left open: a class that was defined again, or dropped
 
 Its objects on the workers keep it, with its copy. These were worked through, and none was built:
 
@@ -54,6 +54,6 @@ Its objects on the workers keep it, with its copy. These were worked through, an
 | Have the new class adopt the old one's copy | Workers must then remember every object in every class, which is the withdrawn rule. Running the cell again would also stop resetting the data. |
 | Make the old class's attribute raise | It closes redefinitions, at the price of old objects that only read. But a dropped class has no successor to do it, and would fail whenever the collector ran. |
 
-The two programs differ, since one writes, so this is no impossibility. `test_objects_of_a_class_that_was_defined_again_share_its_data` is an expected failure.
+The two programs differ, since one writes, so this is no impossibility. [A later rule](a-class-that-is-defined-again.md) combines the last two options, and replaces the refusals for a factory's classes and for most globals of earlier methods.
 
 **Tests.** tests/codec/test_aliases.py, and the last in conformance/test_class_state.py.

@@ -71,7 +71,7 @@ def variables_of(function: FunctionType) -> Iterator[tuple[str, Any]]:
 
 
 def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
-    """The ids of the containers in the variables around a class."""
+    """The ids of the variables around a class, and of the containers in them."""
     modules = [
         getattr(sys.modules.get(cls.__module__), "__dict__", {}),
         *(each.__globals__ for each in methods),
@@ -82,7 +82,7 @@ def with_other_names(cls: type, methods: list[FunctionType]) -> set[int]:
         roots += [value for name, value in module.copy().items() if name != "__builtins__"]
     # Two searches, so that a script's objects cannot use up the one that looks only at containers.
     ways = (), (cls.__module__, "types")
-    return {id(each) for way in ways for each in containers_in(roots, _MAX_SEARCHED, way)}
+    return {id(each) for way in ways for each in containers_in(roots, _MAX_SEARCHED, way)} | {*map(id, roots)}
 
 
 def is_cheap_to_keep(container: Any) -> bool:
@@ -160,7 +160,7 @@ def _as_one(variable: str, holders: list[tuple[Any, ...]]) -> Any:
             if one is None:
                 one = held[number]()
             elif (copy := held[number]()) is not one:
-                if not (_are_equal(copy, one) and _replace(cls, attribute, copy, one)):
+                if not (_are_equal(copy, one) and replace(cls, attribute, {id(copy): one})):
                     raise refusal(variable, one, [Place(*each[1:]) for each in holders])
                 held[number] = cached.held(one)
     return one
@@ -173,12 +173,12 @@ def _are_equal(one: Any, other: Any) -> bool:
         return False
 
 
-def _replace(cls: type, attribute: str, old: Any, new: Any) -> bool:
-    """Returns whether the attribute is rid of `old`, which it is not if a tuple holds that."""
-    if vars(cls).get(attribute) is old:
-        skeletons.set_attribute(cls, attribute, new)
+def replace(cls: type, attribute: str, new: dict[int, Any]) -> bool:
+    """`new` is by the id of the old. Returns whether the attribute is rid of those: a tuple keeps them."""
+    if (key := id(vars(cls).get(attribute))) in new:
+        skeletons.set_attribute(cls, attribute, new[key])
     for parent in containers_in(roots := [vars(cls).get(attribute)]):
-        for key, each in list(dict.items(parent) if isinstance(parent, dict) else enumerate(parent)):
-            if each is old:
-                parent[key] = new
-    return all(each is not old for each in containers_in(roots))
+        for at, each in list(dict.items(parent) if isinstance(parent, dict) else enumerate(parent)):
+            if id(each) in new:
+                parent[at] = new[id(each)]
+    return all(id(each) not in new for each in containers_in(roots))

@@ -128,6 +128,11 @@ def reference(value: Any, may_hold: bool) -> Callable[[], Any]:
     return held(value) if may_hold else type(None)
 
 
+def named(value: Any) -> Callable[[], Any]:
+    """A variable may ask for a container that its class has let go of, but for no other object."""
+    return held(value) if issubclass(type(value), dict | list | set) else reference(value, True)
+
+
 def held(value: Any) -> Callable[[], Any]:
     return lambda: value
 

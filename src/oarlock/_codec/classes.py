@@ -31,7 +31,7 @@ BASES, VIRTUAL_BASES, VIRTUAL_SUBCLASSES, ORDER = (
 )
 """Parts of a class that are not in its `__dict__`, but are updated as its attributes are."""
 NAMED = "<named>"
-"""Before an attribute's name, for the containers in it that the program has other names for."""
+"""Before an attribute's name, for the objects in it that the program has other names for."""
 
 
 class Update(NamedTuple):
@@ -80,7 +80,8 @@ class ClassRecord:
         self.remembered: dict[str, list[Callable[[], Any]]] = {}
         """By attribute, the objects that came in it and have cached properties, and what those may share."""
         self.named: dict[str, list[int]] = {}
-        """On the class's owner, by attribute, the positions of the containers that workers remember."""
+        self.named_ids: dict[str, list[int]] = {}
+        """On the class's owner, by attribute, the positions and ids of the objects that workers remember."""
         self.objects: dict[int, str] = {}
         """On the class's owner, by id, the attribute in which it last held each mutable object."""
         self.sharers: list[str] = []
@@ -198,7 +199,7 @@ class ClassRecord:
         else:
             skeletons.delete_attribute(cls, name)
         self.remembered[name] = [cached.reference(each, self.is_controllers) for each in remembered]
-        self.remembered[NAMED + name] = [cached.held(each) for each in named if self.is_controllers]
+        self.remembered[NAMED + name] = [cached.named(each) for each in named if self.is_controllers]
         self._applied[name] = version
 
     def use(self) -> None:

@@ -162,12 +162,15 @@ class Decoder:
         )
 
     def define(self, block: Any) -> list[Stale]:
-        definitions, exports, first_values, variables, users, dropped = load(block)
+        definitions, exports, first_values, joining, variables, users, dropped = load(block)
         for number in dropped:
             for table in (self._definitions, self._definitions.blocks):
                 table.pop(number, None)
         self._definitions.blocks.update(definitions)
         stale = self._update(exports, first_values, users) if exports else []
+        for join in joining:
+            with classes.registry.lock:
+                join()
         return stale + (self._bind(users, *variables) if variables else [])
 
     def drop_class(self, uid: bytes) -> None:
