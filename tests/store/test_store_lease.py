@@ -3,13 +3,13 @@
 import ctypes
 import heapq
 import itertools
+import os
 import random
 import subprocess
 import threading
 import time
 from pathlib import Path
 
-import psutil
 import pytest
 
 import oarlock
@@ -19,7 +19,7 @@ from oarlock._health.store_lease import StoreLease
 from oarlock._protocol.timing import GRANT_S
 from tests.host.test_containers import network
 from tests.support import sessions as rig
-from tests.support.processes import part_of, until
+from tests.support.processes import Process, part_of, until
 
 
 class World:
@@ -108,10 +108,8 @@ def cut_off(who, how, then, folder):
     ):
         session.call(note_when_told, folder).gather()
         port = int(session.store.address.rpartition(":")[2])
-        process = psutil.Process(None if who == "controller" else part_of(session, "relay", 1).pid)
-        own = ", ".join(
-            str(each.laddr.port) for each in process.net_connections() if each.raddr[1:] == (port,)
-        )
+        process = Process(os.getpid()) if who == "controller" else part_of(session, "relay", 1)
+        own = ", ".join(map(str, process.ports_connected_to(port)))
         how_to_write = session.store.address, session.generation, folder, "outsider"
         (writer := threading.Thread(target=write_until_refused, args=how_to_write)).start()
         until(lambda: session.store.check(["writes"]))

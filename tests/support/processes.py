@@ -80,15 +80,21 @@ class Process:
         shared = [row[5:] for row in rows if row[1] == "rw-s" and row[5:]]
         return [name for name in shared if name[-1] != "(deleted)" or name[0].startswith("/SYSV")]
 
-    def listeners(self):
-        """The TCP addresses on which it listens, as the kernel writes them: hex address and port number."""
-        ours, found = set(self.descriptors()), []
+    def _tcp_sockets(self):
+        """The local address, local port, remote port and state of each."""
+        ours = set(self.descriptors())
         for table in Path(f"/proc/{self.pid}/net").glob("tcp*"):
             for row in map(str.split, table.read_text().splitlines()[1:]):
-                if row[3] == "0A" and f"socket:[{row[9]}]" in ours:
+                if f"socket:[{row[9]}]" in ours:
                     address, port = row[1].split(":")
-                    found.append((address, int(port, 16)))
-        return found
+                    yield address, int(port, 16), int(row[2].split(":")[1], 16), row[3]
+
+    def listeners(self):
+        """The TCP addresses on which it listens, as the kernel writes them: hex address and port number."""
+        return [(address, port) for address, port, _, state in self._tcp_sockets() if state == "0A"]
+
+    def ports_connected_to(self, remote_port):
+        return [port for _, port, remote, _ in self._tcp_sockets() if remote == remote_port]
 
     def signal(self, number):
         if self.alive:
