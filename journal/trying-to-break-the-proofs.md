@@ -55,8 +55,8 @@ An update with 256 MiB took 0.4 to 2.4 s, against 0.05 to 0.9 s through a closur
 
 **A surprise.** The chat server compares its checkpoints by identity, so that class now gives itself as its copy. A bare `object()` stays itself for the same reason.
 
-**This is still open, and is no impossibility.** An array in a closure or a global is not copied, and a file that `set_up` reads itself is not pinned: with `np.load`, one fault changed the weights from 1 to 100.
-Copying what a function can reach would copy its counters and its whole trainer. A [pin](pinned-checkpoints.md) of the arrays that a run sends would refuse most such cases. It must cover `put`, `scatter`, calls' arguments and their `aio` forms, and spare a warm-up with random data. It was not tried, so the row is in the README's first table.
+**That left a gap.** An array in a closure or a global is not copied, and a file that `set_up` reads itself is not pinned: with `np.load`, one fault changed the weights from 1 to 100.
+Copying what a function can reach would copy its counters and its whole trainer. So [the arrays that a run sends are now pinned](pinned-arrays.md), wherever no right program varies them.
 
 ## Two caveats that had no line
 
@@ -64,5 +64,12 @@ Copying what a function can reach would copy its counters and its whole trainer.
 |---|---|
 | `base`, then `adapter`, which reads the base, then `base` again. A later session merges the adapter into other weights. So it is with a key on an update that only adds to the last. | The adapter reads nothing, and each `base` sets all. What a command reads on a worker is not seen. To keep every update that another key has followed would refuse a service that alternates two keys, at its 101st update. |
 | A command inside `use()` changes the model, and a switch undoes that. | It fills the request's cache, which must not be repeated. |
+
+A second check, by a model that wrote neither proof, tried to break both by reading.
+
+| The line | Verdict |
+|---|---|
+| An update builds on another key | **Holds, but the proof skipped two options.** The controller does see which refs a command takes, but an adapter's warm-up takes the base's too. And keeping only the one `base` that the kept `adapter` followed is bounded, and would pass the test. But every right program with two keys would then load an old base at each recovery, and would lose its recovery once a deploy had removed that base's files. |
+| A request changes the model | **Holds.** Three signs were considered. Hashing what workers hold, or making it read-only, meets a cache in the model's own object. A load or a restore inside `use()` is how a trainer resumes. A new attribute on what `set_up` returned may be an adapter that is loaded on demand, which the next session loads again. |
 
 Two more were left as they are, since the program breaks a stated contract. An `irecv` that is read without its `wait()` may be unfilled. A saved marker whose name the program has since removed arrives as a new object, as with `pickle`.
