@@ -7,6 +7,7 @@ import pickle
 import signal
 import threading
 import time
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -120,6 +121,35 @@ def test_hosts_that_are_all_slow_cost_only_time(fleet, reader, monkeypatch):
         for proxy in (first, second):
             proxy.crawl(60, 2_000_000)
         check(reader.restore(saved), 1, 1 << 20)
+
+
+def test_a_host_that_is_slow_over_each_step_of_a_handshake_is_not_silent(proxied, reader):
+    (saved, proxy), answers, earlier = proxied, Counter(), proxied[1].connections
+
+    def delay_first_answers(piece, direction, number):
+        if direction == "out" and number >= earlier:
+            answers[number] += 1
+            time.sleep(0.9 * (answers[number] <= 3))
+        return piece
+
+    proxy.filter = delay_first_answers
+    check(reader.restore(saved), 1, LARGE)
+    assert max(answers.values()) > 3
+
+
+def test_a_host_whose_handshake_never_ends_is_given_up_in_time(proxied, reader):
+    saved, proxy = proxied
+    assert saved.renew().result(60)  # The controller keeps this connection, so only the worker's is new.
+    earlier, proxy.piece_bytes = proxy.connections, lambda: 1
+
+    def trickle(piece, direction, number):
+        time.sleep(0.5 * (direction == "out" and number >= earlier))
+        return piece
+
+    proxy.filter = trickle
+    with raises_within(PROMISE_S, oarlock.Unavailable) as caught:
+        reader.restore(saved)
+    assert "could not read" in str(caught.value)
 
 
 def test_three_hosts_that_never_give_the_bytes_are_given_up_together(patient_placement):

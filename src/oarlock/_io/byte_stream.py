@@ -271,12 +271,15 @@ class Inbound:
         return is_whole
 
 
-def finish(steps: Generator[None, None, _T], stream: ByteStream, watch: Watch) -> _T:
+def finish(
+    steps: Generator[None, None, _T], stream: ByteStream, watch: Watch, on_input: Callable[[], object] = bool
+) -> _T:
     """Blocks until `steps` is over. It yields whenever it needs more input from `stream`."""
     try:
         while True:
             next(steps)
             stream.wait_readable(watch)
+            on_input()
     except StopIteration as finished:
         result: _T = finished.value
         return result

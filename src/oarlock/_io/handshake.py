@@ -257,10 +257,11 @@ def dial(
     watch: Watch,
     owners_watch: Watch | None = None,
     patience_s: float = math.inf,
+    on_input: Callable[[], object] = bool,
 ) -> tuple[ByteStream, Answer]:
     """Connects. Raises `ChannelError` or `Refused`, naming both ends, or `SessionEnded`.
 
-    If this process is at a limit, raises `ResourceExhausted`.
+    If this process is at a limit, raises `ResourceExhausted`. It calls `on_input` as the far end answers.
     Under TLS it also waits, with `owners_watch` if given, for a process to which the connection is passed.
     It raises `OwnerIsAway` if that one takes `patience_s` longer to answer than the agent did.
     """
@@ -268,7 +269,7 @@ def dial(
     while True:
         began_s = time.monotonic()
         try:
-            stream, answer = _dial_once(address, secret, hello, watch)
+            stream, answer = _dial_once(address, secret, hello, watch, on_input)
             break
         except (ChannelError, Refused) as error:
             # The far end gave up on this thread, which was held, as by the GIL. Time limits are the watch's.
@@ -292,7 +293,7 @@ def dial(
     try:
         if answer.passed_on and not hello.closes:
             takeover.hand_over(stream, listening=False)
-            finish(takeover.meet_owner(stream), stream, watch_owner)
+            finish(takeover.meet_owner(stream), stream, watch_owner, on_input)
     except OwnerIsAway:
         raise
     except BaseException as error:
@@ -321,11 +322,14 @@ def dialling(
         raise _explain(stream, error) from None
 
 
-def _dial_once(address: str, secret: bytes, hello: Hello, watch: Watch) -> tuple[ByteStream, Answer]:
+def _dial_once(
+    address: str, secret: bytes, hello: Hello, watch: Watch, on_input: Callable[[], object]
+) -> tuple[ByteStream, Answer]:
     with connect(address, watch) as sock:
         stream = ByteStream.of(sock)
     try:
-        return finish(dialling(stream, secret, hello, watch), stream, watch)
+        on_input()
+        return finish(dialling(stream, secret, hello, watch), stream, watch, on_input)
     except BaseException:
         stream.close()
         raise

@@ -26,7 +26,7 @@ from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, ResourceE
 SOURCE_TIMEOUT_S = 2.0
 """For a source that owes bytes and sends none."""
 STALL_TIMEOUT_S = SOURCE_TIMEOUT_S + 1
-"""For the shard to grow at all. Later, so that another source can first take over from a silent one."""
+"""For the shard to grow, or a handshake to get on. Later, so that another source can first take over."""
 _CHUNK_TIMEOUT_S = 20.0
 _TOLERATED_MISMATCHES = 2
 """For a thread, beyond one for each match. A file may differ from the controller's in only a few places."""
@@ -86,10 +86,11 @@ class Download:
 
     def _work(self, source: Source, writing: threading.Lock) -> None:
         silence, chunk_time = _Silence(), _Silence()
+        reader: Reader | None = None
 
         def on_slice(moved: bool) -> None:
             self._check()
-            self._moved |= moved and writing.locked()
+            self._moved |= moved and (writing.locked() or not reader)
             if silence.lasted_s(moved) > SOURCE_TIMEOUT_S:
                 raise ChannelTimeout("the source is silent")
             if chunk_time.lasted_s(not writing.locked()) > (self._patience_s or _CHUNK_TIMEOUT_S):

@@ -14,7 +14,7 @@ import numpy as np
 
 from oarlock._codec.tensor_slices import TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
-from oarlock._io.byte_stream import SLICE_S, ByteStream, OnProgress, Watch
+from oarlock._io.byte_stream import SLICE_S, ByteStream, OnProgress, Watch, deadline
 from oarlock._io.chunks import narrow, receive_chunks, send_chunks
 from oarlock._io.handshake import Hello, dial
 from oarlock._protocol.idle_readers import IdleReaders
@@ -31,6 +31,8 @@ from oarlock._protocol.shard_cache import (
 from oarlock._protocol.transfer import Shard
 from oarlock.errors import ChannelError, CorruptFrame
 
+_DIAL_S = 4.0
+"""A restore makes two attempts within its 10 s, and each ends before its own idle connections close."""
 Write: TypeAlias = Callable[[memoryview], object]
 """Writes one chunk, and returns soon after its `OnProgress` raises."""
 
@@ -87,14 +89,11 @@ class HostSource:
 
     @contextlib.contextmanager
     def open(self, on_slice: OnProgress) -> Iterator[Reader]:
-        def watch() -> None:
-            on_slice(False)
-
         request, idle, reader = Read(self._shard.name, self._shard.size_bytes), self._idle, None
         if not (stream := idle.resume(self.name, request, time.monotonic()) if idle else None):
-            stream = dial(self.name, self._secret, Hello(ROUTE, body=msgspec.msgpack.encode(request)), watch)[
-                0
-            ]
+            hello = Hello(ROUTE, body=msgspec.msgpack.encode(request))
+            watch = deadline(_DIAL_S, "connecting", lambda: on_slice(False))
+            stream, _ = dial(self.name, self._secret, hello, watch, on_input=lambda: on_slice(True))
             narrow(stream, buffers=False)
         try:
             yield (reader := _HostReader(stream, chunk_count(self._shard.size_bytes), on_slice))
