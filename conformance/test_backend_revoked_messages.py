@@ -1,6 +1,7 @@
 """A failed command shifts no tensor of `torch.distributed` onto another, and leaves nobody waiting."""
 
 import contextlib
+import itertools
 import time
 from datetime import timedelta
 
@@ -37,6 +38,10 @@ def session(workers):
         assert outcome(workers.on(1).call(receive_step)) == 9
 
 
+TAGS = itertools.count(101)
+"""They rise through all the tests of a session."""
+
+
 def outcome(ref, rank=None):
     try:
         return ref.get(rank, timeout_s=30)
@@ -61,11 +66,11 @@ def receive_step(is_bad=False, tag=0, source=0):
 
 
 def test_a_tensor_passes_between_bare_calls_only_with_a_rising_tag(session):
-    got = []
-    for tag in 101, 102, 102:
+    got, first, second = [], next(TAGS), next(TAGS)
+    for tag in first, second, second:
         session.on(0).send(send_step, tag, tag=tag)
         got.append(outcome(session.on(1).call(receive_step, tag=tag)))
-    assert got == [101, 102, REFUSED]
+    assert got == [first, second, REFUSED]
 
 
 @pytest.mark.parametrize("source", [0, None])
@@ -207,23 +212,25 @@ class Prefetcher:
     def __init__(self):
         self.into, self.work = torch.tensor([-1]), None
 
-    def run(self, is_bad=False, is_last=False):
+    def run(self, is_bad=False, is_last=False, tag=0):
         if is_bad:
             until(lambda: self.work._transfer.done)
             check(True)
-        work, self.work = self.work or dist.irecv(self.into, 0), None
+        work, self.work = self.work or dist.irecv(self.into, 0, tag=tag), None
         work.wait()
         got = int(self.into)
-        self.work = None if is_last else dist.irecv(self.into, 0)
+        self.work = None if is_last else dist.irecv(self.into, 0, tag=tag and tag + 1)
         return got
 
 
+@pytest.mark.parametrize("in_steps", [False, True])
 @pytest.mark.parametrize("recovers", [False, True])
-def test_an_irecv_that_was_posted_ahead_gives_a_bad_requests_value_to_no_other(session, recovers):
+def test_an_irecv_that_was_posted_ahead_gives_a_bad_requests_value_to_no_other(session, recovers, in_steps):
     def ask(number, *arguments):
-        with session.step():
-            session.on(0).send(send_step, number)
-            answer = session.on(1).call(Prefetcher.run, stage, *arguments)
+        tag = 0 if in_steps else next(TAGS)
+        with session.step() if in_steps else contextlib.nullcontext():
+            session.on(0).send(send_step, number, tag=tag)
+            answer = session.on(1).call(Prefetcher.run, stage, *arguments, tag=tag)
         return outcome(answer)
 
     stage = session.on(1).call(Prefetcher)
