@@ -31,6 +31,10 @@ Targets: TypeAlias = tuple[Target, ...]
 _NAME = re.compile(r"\w[\w.-]*")
 _NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
 _NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
+NO_ROUTE = errno.EHOSTUNREACH, errno.ENETUNREACH, errno.EHOSTDOWN, errno.ENETDOWN, errno.ENONET, errno.EINVAL
+"""These say nothing about the far end, and so count as silence. A blackhole route gives the last."""
+REROUTE_S = 0.1
+"""Between tries of an address that has no route."""
 _HEAD_START_S = 0.25
 """Of a name's first address over its last."""
 LOOKUP_S = 12.0
@@ -212,19 +216,26 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
     """Races the host's addresses, and returns the first connection on which the far end has spoken.
 
     The next address starts when one fails or has had its head start. Raises `ChannelError` if all fail,
-    and `Refused` if none may be used without TLS.
+    and `Refused` if none may be used without TLS. Those with no route are tried again for as long as
+    `watch` allows, unless another has failed in some other way.
     """
-    racing: dict[int, socket.socket] = {}
+    racing: dict[int, tuple[socket.socket, Target]] = {}
     poller, problems, next_at = select.poll(), list[ChannelError](), 0.0
+    unrouted, no_route, again_at = list[Target](), "", 0.0
 
     @contextlib.contextmanager
-    def noting_failure() -> Iterator[None]:
+    def noting_failure(target: Target | None = None) -> Iterator[None]:
+        nonlocal no_route, again_at
         try:
             yield
         except OSError as error:
             if exhaustion(error) or not is_from_system(error):
                 raise
-            problems.append(ChannelError(error.strerror or str(error)))
+            if target and error.errno in NO_ROUTE:
+                unrouted.append(target)
+                no_route, again_at = error.strerror or str(error), time.monotonic() + REROUTE_S
+            else:
+                problems.append(ChannelError(error.strerror or str(error)))
 
     untried: list[Target] = []
     with noting_failure():
@@ -232,22 +243,27 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
     watch()
     gap_s = _HEAD_START_S / max(1, len(untried) - 1)
     with contextlib.ExitStack() as losers:
-        while untried or racing:
+        while untried or racing or (unrouted and not problems):
+            if unrouted and not (untried or problems) and time.monotonic() >= again_at:
+                untried, unrouted = unrouted, []
             if untried and time.monotonic() >= next_at:
-                family, target = untried.pop(0)
-                with noting_failure():
-                    sock = losers.enter_context(_start_connecting(family, target))
-                    racing[sock.fileno()], next_at = sock, time.monotonic() + gap_s
+                with noting_failure(target := untried.pop(0)):
+                    sock = losers.enter_context(_start_connecting(*target))
+                    racing[sock.fileno()], next_at = (sock, target), time.monotonic() + gap_s
                     poller.register(sock, select.POLLIN)
                 continue
             wait_s = min(slice_ns() / 1e9, next_at - time.monotonic() if untried else 1)
             if not (ready := poller.poll(max(0, wait_s) * 1000)):
-                watch()
+                try:
+                    watch()
+                except ChannelTimeout as error:
+                    raise ChannelTimeout(f"{error}: {no_route}") if no_route else error from None
             for fd, _ in ready:
                 poller.unregister(fd)
-                sock, next_at = racing.pop(fd), 0
-                with noting_failure():
+                (sock, target), next_at = racing.pop(fd), 0
+                with noting_failure(target):
                     if sock.recv(1, socket.MSG_PEEK):
                         return socket.socket(sock.family, sock.type, sock.proto, sock.detach())
                     problems.append(hangup(0))
-    raise type(problems[-1])("; ".join(dict.fromkeys(map(str, problems))))
+                sock.close()
+    raise type(problems[-1])("; ".join(dict.fromkeys(filter(None, [no_route, *map(str, problems)]))))

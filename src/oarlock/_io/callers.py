@@ -17,15 +17,23 @@ from typing import Any, Generic, TypeAlias, TypeVar
 import msgspec
 
 from oarlock._io import takeover
-from oarlock._io.addresses import begin_connecting, connect, join_address, resolve, split_address
-from oarlock._io.byte_stream import ByteStream, deadline
+from oarlock._io.addresses import (
+    NO_ROUTE,
+    REROUTE_S,
+    begin_connecting,
+    connect,
+    join_address,
+    resolve,
+    split_address,
+)
+from oarlock._io.byte_stream import ByteStream, broken, deadline
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Answer, Hello, dialling
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.limits import exhaustion
 from oarlock._os.threads import start_thread
-from oarlock.errors import ChannelError, ChannelTimeout, OarlockError
+from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, PeerClosed
 
 _T = TypeVar("_T")
 _Adapt: TypeAlias = Callable[[Any, str, str], object]
@@ -112,6 +120,57 @@ def _open(
     return stream, answer
 
 
+class _Connecting:
+    """`connect` for a loop, and for one IP address. `on_done` gets None if the host is anything else."""
+
+    def __init__(
+        self, loop: Loop, address: str, on_done: Callable[[socket.socket | OarlockError | None], object]
+    ) -> None:
+        self._loop, self._address, self._on_done = loop, address, on_done
+        self._sock: socket.socket | None = None
+        self._no_route, self._is_over = "", False
+        self._watchdog = Watchdog(loop, self._give_up, SILENCE_S)
+        loop.after(0, self._advance)
+
+    def _advance(self) -> None:
+        if self._is_over:
+            return
+        try:
+            if self._sock:
+                self._sock.recv(1, socket.MSG_PEEK)
+            elif sock := begin_connecting(self._address):
+                self._sock = sock
+                return self._loop.on_readable(sock.fileno(), self._advance)
+        except BlockingIOError:
+            return
+        except (OarlockError, OSError, MemoryError, ValueError) as error:
+            if not (isinstance(error, OSError) and error.errno in NO_ROUTE):
+                if self._sock and isinstance(error, OSError):
+                    return self._end(PeerClosed(str(broken(error))))
+                return self._end(as_error(error))
+            self._no_route = f": {error.strerror}"
+            self._let_go(closes=True)
+            self._loop.after(REROUTE_S, self._advance)
+        else:
+            self._end(self._sock)
+
+    def _let_go(self, closes: bool) -> None:
+        sock, self._sock = self._sock, None
+        if sock:
+            self._loop.on_readable(sock.fileno(), None)
+            if closes:
+                sock.close()
+
+    def _give_up(self, silence: ChannelTimeout) -> None:
+        self._end(ChannelTimeout(f"{silence}{self._no_route}"))
+
+    def _end(self, outcome: socket.socket | OarlockError | None) -> None:
+        self._is_over = True
+        self._watchdog.stop()
+        self._let_go(closes=outcome is not self._sock)
+        self._on_done(outcome)
+
+
 def dial_from(
     loop: Loop,
     address: str,
@@ -150,10 +209,14 @@ def dial_from(
             stream = ByteStream.of(connected[0])
             Steps(loop, stream, _open(stream, secret, hello, meets_owner), on_done)
 
-    attempt(partial(begin_connecting, address))
-    if not connected:
-        attempt(connect_on_a_thread)
-    loop.after(0, shake_hands)
+    def go_on(outcome: socket.socket | OarlockError | None) -> None:
+        if outcome:
+            connected.append(outcome)
+        else:
+            attempt(connect_on_a_thread)
+        shake_hands()
+
+    _Connecting(loop, address, go_on)
 
 
 class Caller:
