@@ -24,7 +24,7 @@ from chaos.proxy import CONTROLLER
 ROOT = Path(__file__).resolve().parent.parent
 LINGER_S = 12
 SMALL_PARTS = "/memfd:oarlock-saved (deleted)"
-AGENTS_HELPERS = ("oarlock-templ",)
+AGENTS_HELPERS = ("oarlock-templ", "oarlock-log")
 
 
 def make_certificates(folder):
@@ -140,9 +140,8 @@ class Cluster:
             ]
             if SMALL_PARTS in held:  # One stays open. `save` runs check that it is empty.
                 held.remove(SMALL_PARTS)
-            if len(held) > sum(
-                process.parent == pid for process in others
-            ):  # Each template has its settings.
+            templates = sum(p.parent == pid and p.name == "oarlock-templ" for p in others)
+            if len(held) > templates:  # Each has its settings.
                 left.append(f"memory {held} in an agent")
         return left
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import re
 import subprocess
 import sys
 
@@ -17,7 +18,7 @@ from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS
 from tests.support import sessions as rig
 from tests.support.fleet import agent, status_of, until
-from tests.support.processes import part_of
+from tests.support.processes import descendants, part_of
 
 _F_SETPIPE_SZ = 1031
 
@@ -69,6 +70,44 @@ def test_a_log_that_nobody_reads_never_stops_the_agent_and_endings_are_bounded()
         stack.enter_context(session)
         endings = status_of(process.host).endings
     assert (len(endings), endings[-1].generation) == (MAX_ENDINGS, last)
+
+
+def writer_of(process):
+    return next(each for each in descendants(process.pid) if each.name == "oarlock-log" and each.alive)
+
+
+def drain_and_undrain(host, times):
+    for route in ["drain", "undrain"] * times:
+        Connector(host, load_secret()).query(handshake.Hello(route), HOST_STATUS, 30)
+
+
+def test_a_stalled_log_file_stops_nothing_and_each_line_is_written_or_counted(tmp_path):
+    """To the agent, a writer that is paused is like one that waits for its disk."""
+    with (path := tmp_path / "log").open("w") as log, agent("--slots", "1", stderr=log) as process:
+        (writer := writer_of(process)).pause()
+        drain_and_undrain(process.host, 300)
+        with oarlock.Session(1, hosts=[process.host]) as session:
+            rig.works(session)
+        until(lambda: status_of(process.host).endings)
+        assert not path.read_text()
+        writer.resume()
+        until(lambda: path.read_text().count("\n") > 10 and writer._fields()[0] == "S")
+        process.terminate()
+        assert process.wait(60) == 0
+    *lines, last = path.read_text().splitlines()
+    assert len(lines) + int(re.search(r"stopping \((\d+) earlier lines were skipped", last)[1]) == 602
+
+
+def test_an_agent_replaces_its_logs_writer_and_exits_although_that_is_stalled(tmp_path):
+    with (path := tmp_path / "log").open("w") as log, agent("--slots", "1", stderr=log) as process:
+        (first := writer_of(process)).kill()
+        until(lambda: not first.alive)
+        drain_and_undrain(process.host, 1)
+        until(lambda: "no longer draining" in path.read_text())
+        (second := writer_of(process)).pause()
+        process.terminate()
+        assert process.wait(60) == 0
+        until(lambda: not second.alive)
 
 
 def test_status_and_drain_work_across_versions_and_sessions_do_not(monkeypatch):
