@@ -6,7 +6,7 @@ import sys
 import threading
 import types
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 all_threads, all_frames = threading.enumerate, sys._current_frames
@@ -100,6 +100,15 @@ def is_daemon() -> bool:
 def threads_of(pool: Any) -> list[int]:
     """The ids of a `ThreadPoolExecutor`'s threads."""
     return [thread.ident for thread in list(pool._threads)]
+
+
+def native_ids(idents: Iterable[int] | None = None) -> list[int]:
+    """The kernel's ids of those threads, or of all. It takes no lock."""
+    # `start` can return before its thread has moved from the first table to the second.
+    new = {each.ident: each for each in threading._limbo.copy()}  # type: ignore[attr-defined]
+    active = threading._active  # type: ignore[attr-defined]
+    found = (active.get(each) or new.get(each) for each in ([*new, *active] if idents is None else idents))
+    return [each.native_id for each in found if each and each.native_id]
 
 
 def holding(lock: Any) -> Callable[[], bool]:

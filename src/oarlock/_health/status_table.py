@@ -68,6 +68,8 @@ SCRIPT_HAS_ENDED = 49
 """Of a script: `StreamReport.script_has_ended`."""
 ARRIVING_NS, _HELPED_COMMAND = 50, 51
 _HELPERS, _PAIRS = 56, 120
+NEW_THREAD = -1
+"""Among a command's helpers, one that is starting. It has no id yet, and waits only for the GIL."""
 
 _HEAD_BYTES, _CAUSE_BYTES = 256, 1 << 16
 _CAUSE, _SUSPECT, _WAITS = decoder_for(Cause), decoder_for(Cause | None), decoder_for(list[Wait])
@@ -293,6 +295,7 @@ class StatusTable:
                 for each in report.streams:
                     threads = self.row(row.rank, each.stream).threads_of(each.done + 1)
                     each.sleeps = sum(count_sleeps(row.words[PID], thread) for thread in threads)
+                    each.sleeps += now_ns() // 10**6 if NEW_THREAD in threads else 0
             if row.words[RUNS_ALONE] and used > 1:
                 report.streams[:] = _as_one_command(report.streams)
             reports.append(report)

@@ -30,7 +30,7 @@ from oarlock._compat.multiprocessing_pools import (
     pool_threads,
     pool_waiters,
 )
-from oarlock._compat.threads import all_frames, threads_of, waits_for_a_thread
+from oarlock._compat.threads import all_frames, native_ids, threads_of, waits_for_a_thread
 from oarlock._protocol.timing import PING_S, now_s
 
 HELPER_NAME = "oarlock-nonblocking"
@@ -69,6 +69,8 @@ _backlogs = weakref.WeakValueDictionary[int, _Backlog]()
 _have_exchanged = weakref.WeakSet[Future[Any]]()
 _HAS_A_THREAD, _POOLS_THREADS = "_oarlock_has_a_thread", "_oarlock_pools_threads"
 _note_helpers: Callable[[Sequence[int]], object] = len
+starters: set[int] = set()
+"""The kernel's ids of the threads that are in `Thread.start`, which waits until the new one has the GIL."""
 
 
 def on_helper_thread() -> bool:
@@ -78,7 +80,8 @@ def on_helper_thread() -> bool:
 def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
     """Call it once in a worker. Python has no hook for this, so it wraps the methods.
 
-    `note_helpers` gets the threads that its caller may wait for, since nobody can ask under a held GIL.
+    `note_helpers` gets the kernel's ids of the threads that its caller may wait for, since nobody can ask
+    under a held GIL.
     """
     global _note_helpers
     _note_helpers = note_helpers
@@ -91,6 +94,18 @@ def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
     when_imported(_track_pools, POOL_MODULE)
     original_submit: Callable[..., Any] = ThreadPoolExecutor.submit
     original_begin, original_cancel = Future.set_running_or_notify_cancel, Future.cancel
+
+    @functools.wraps(original_start := threading.Thread.start)
+    def start(self: threading.Thread) -> None:
+        try:
+            starters.add(threading.get_native_id())
+            _note_helpers(())
+            original_start(self)
+            if settled_by(self):
+                _note_wait(self.ident)
+        finally:
+            starters.discard(threading.get_native_id())
+            _note_helpers(())
 
     @functools.wraps(original_submit)
     def submit(pool: ThreadPoolExecutor, /, *args: Any, **kwargs: Any) -> Any:
@@ -124,6 +139,7 @@ def track_waits(note_helpers: Callable[[Sequence[int]], object]) -> None:
         original_add(self, fn)
 
     Future.add_done_callback = add_done_callback  # type: ignore[method-assign]
+    threading.Thread.start = start  # type: ignore[method-assign]
     Future.cancel = cancel  # type: ignore[method-assign, assignment]
     ThreadPoolExecutor.submit = submit  # type: ignore[method-assign, assignment]
     Future.set_running_or_notify_cancel = begin  # type: ignore[method-assign, assignment]
@@ -143,6 +159,8 @@ def _track(cls: type, name: str, node_of: Callable[[Any], _Node]) -> None:
         try:
             _awaited[threading.get_ident()] = node_of(self)
             _note_wait(node_of(self))
+            if isinstance(self, threading.Thread) and self.native_id:
+                _note_helpers([self.native_id])  # One that is exiting is not listed, but needs the GIL.
             return original(self, timeout)
         finally:
             _awaited.pop(threading.get_ident(), None)
@@ -155,7 +173,7 @@ def _note_wait(node: _Node) -> None:
     """A helper may have begun a wait of its own before it was known as one."""
     seen, threads = set[int](), _threads_behind(node)
     while threads:
-        _note_helpers(threads)
+        _note_helpers(native_ids(threads))
         seen.update(threads)
         nodes = filter(None, map(_awaited.get, threads))
         threads = [each for node in nodes for each in _threads_behind(node) if each not in seen]
