@@ -5,7 +5,7 @@ A model that wrote none of those changes read every changed line of the old test
 
 ## Counts
 
-These are test functions, without their parameters, at ec3351cd. Later commits were read up to 267a8e95. 0.8.0 had 2,823.
+These are test functions, without their parameters, at ec3351cd. Later commits were read up to 26f40696. 0.8.0 had 2,823.
 
 | What became of it | Tests |
 |---|---|
@@ -55,3 +55,8 @@ Cases 2 to 9 found no bug.
 - **They no longer leave a child for `close` to kill,** since that now raises. Faults still do, and tests in `tests/host/` check the kill at a close.
 - **One wait grew from 20 tries to 60 s,** in `test_an_error_whose_ref_another_stream_freed_first_counts_as_lost`. Its calls are now steps, whose lost error ends a generation after 5 s and not at once.
 - **Generated scripts run on one stream.** They change their classes, which several streams refuse.
+
+## One test was too narrow
+
+`test_a_rank_that_skipped_its_swap_runs_nothing_while_the_values_stream_is_behind` asked for the words "failed alike", and failed in 6 of 24 runs under load.
+All six had "could not load", which 0.8.0's test asked for. Both reports are true, they race, and they have one type, rank and cause. The test accepts either, and still checks those three.

@@ -138,7 +138,7 @@ def test_a_swap_for_each_rank_mixes_nothing_after_the_program_has_had_the_error(
 
 
 def test_a_rank_that_skipped_its_swap_runs_nothing_while_the_values_stream_is_behind(gate):
-    with ends_over_a_load([1], words="failed alike") as session:
+    with ends_over_a_load([1], words="failed alike|could not load") as session:
         model, stream, new = serving(session), session.stream(), session.put(Weights(100, 1, [1]))
         session.on(1).send(gate.wait)
         until(lambda: gate.reached)
