@@ -878,6 +878,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [An update ignores a task's own unread error](an-update-ignores-a-tasks-own-error.md) | Only Oarlock's unread errors failed an update. |
 | [Ordinary programs on 0.9.0](ordinary-programs-on-0.9.md) | Libraries change a script's classes as they use them, and that was refused. |
 | [A fourth check of 0.8.0](a-fourth-check-of-0.8.md) | What it found, and the much that it did not cover |
+| [Checking the tests that 0.9.0 replaced](checking-the-tests-that-0.9-replaced.md) | Nine cases were weaker. In one, a change of `sys.path` mixed two files of a module. |
 | [vLLM's tokens differed on four cores](vllms-tokens-differed-on-four-cores.md) | The test gave the two executors different numbers of threads. |
 | [A slow handshake passed for silence](a-slow-handshake-passed-for-silence.md) | A restore gave up a healthy holder that took 2 s to dial. |
 | [Old programs on 0.9.0](old-programs-on-0.9.md) | Of 158 that earlier versions got wrong, the new rules refuse 11, and none has regressed. |
