@@ -37,4 +37,4 @@ Each answer in a handshake now counts as progress, for the source and for the do
 - So a dial has 4 s, and the test passed 26 of 26. That is more than the 3 s within which a host must answer to be used by a session. Keeping the search's connections open would allow more, and was not tried.
 - There is a cost. A host that is too slow for both limits can now delay `Unavailable` beyond 10 s, as in the last row. It is talking for all that time, like one that sends wrong bytes slowly.
 
-The seed, its limits and its checks are unchanged. On cores as loaded as those, it would still run out of time.
+The seed, its limits and its checks are unchanged. With the fix it passed a replay in 97 s, on less loaded cores, which proves little about the cause. Under the first load, it would still run out of time.

@@ -39,3 +39,8 @@ The other three start many processes: a rolling restart of 18 agents, two holder
 Two reached their own limits of under two minutes. So did a repeat of the rolling restart, which spent most of that starting agents, at about 6 s each.
 The holders' program got a reset connection during a save. Its timer kills all agents at 110 s, which is the likely cause, but the time was not recorded.
 With bytecode and less load, all three passed.
+
+## Again on 818f445c
+
+All ran once more, with bytecode, uvloop and the second Python. 22 failed: the 18 refusals and known issues above, the three that need vLLM, and the 45 jobs under TLS, which again reached their limit of 110 s beside the others.
+That is the load. Side by side on two cores each, this commit and 0.8.0 both passed that program in 74 to 75 s, with 71 to 72 s of CPU time.
