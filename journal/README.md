@@ -124,7 +124,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Splits of quantized layers](splits-of-quantized-layers.md) | A table of formats checks each split of a weight and its scales against their logical shape. |
 | [Refusing short gaps and fused convolutions](short-gaps-and-convolutions.md) | Zeros that fill whole blocks of a file are damage, and only experts have a free leading axis. |
 | [Pinned checkpoints](pinned-checkpoints.md) | The names of the first session's shards decide what later ones may load. |
-| [Pinned arrays](pinned-arrays.md) | What an update keeps, and what two runs agreed on, must stay. Stricter rules cost right programs their recovery. |
+| [Pinned arrays](pinned-arrays.md) | Three rules were tried, and one was built and taken out: each costs right programs their recovery. |
 
 ### Saved values
 

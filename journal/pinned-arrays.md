@@ -4,6 +4,8 @@
 
 A wrong refusal is costly here. It comes in a later session, so the program works until its first fault, and then cannot recover.
 
+**The outcome.** The third rule below was built, and [taken out](#why-it-was-taken-out) within the hour. The row is still open. [pinned-arrays.patch](pinned-arrays.patch) has its code and tests.
+
 ## Three rules, counted
 
 Each later run was judged by all three. The existing programs were the test files that use both a supervisor and arrays, the fault check of updates, four pages of the manual, both example servers and ten scripts of earlier bugs.
@@ -43,3 +45,18 @@ In each pair, the controller sends the same commands and the same bytes. `torchr
 - A run hashes its arrays once more, on the caller's thread. A `put` of 256 MiB that hosts had kept took 32 to 39 ms, against 21 to 25 ms, in seven runs each on busy cores. An update's pause grows by that much. Outside a run, a command tests one attribute, and the quickest path of `call` is unchanged.
 - Some right programs are still refused, with the remedy: an update that keeps a `put` of `np.empty` or of an array of per-session counters, and a warm-up whose data was the same twice and then changes, as recent requests would.
 - The check comes as the run ends, so the bytes have been sent. That session never serves.
+
+## Why it was taken out
+
+Its author's 22 programs were no fair sample. An independent check of recovery wrote right programs for ten minutes, and three of them then could not recover from a fault. All three recover without the rule.
+
+| The right program | Why it was refused |
+|---|---|
+| A keyed update that places a table on first use, or skips unchanged layers | On a fresh session it sends more than it did at first. |
+| `update(load, weights)` with an aligned structured dtype | Likely because each copy's padding is uninitialized, and was hashed |
+| A standby whose `set_up` warms up on the latest request, which is a default at first | The first two runs agreed by chance. The second fault was a total outage. |
+
+The first two could each have had a special case. The third is the rule itself. And it would still have missed the likeliest wrong program, a lone session's `np.load`.
+A refusal that comes only after a fault takes a healthy service down at the worst time, so a guess is not good enough here.
+
+What is left to try is to make no guess: keep the bytes that the first run sent, and serve those. A program would have to say which values are its weights, as `update`'s arguments and `load_checkpoint` already do.

@@ -56,7 +56,7 @@ An update with 256 MiB took 0.4 to 2.4 s, against 0.05 to 0.9 s through a closur
 **A surprise.** The chat server compares its checkpoints by identity, so that class now gives itself as its copy. A bare `object()` stays itself for the same reason.
 
 **That left a gap.** An array in a closure or a global is not copied, and a file that `set_up` reads itself is not pinned: with `np.load`, one fault changed the weights from 1 to 100.
-Copying what a function can reach would copy its counters and its whole trainer. So [the arrays that a run sends are now pinned](pinned-arrays.md), wherever no right program varies them.
+Copying what a function can reach would copy its counters and its whole trainer. [Pinning the arrays that a run sends](pinned-arrays.md) was then built, and taken out again.
 
 ## Two caveats that had no line
 

@@ -12,7 +12,7 @@ import itertools
 import marshal
 import pickle
 import struct
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -52,15 +52,7 @@ class Block:
             at += padding + size_bytes
         self._starts = [0, *itertools.accumulate(self._lengths)]
         self.lazy = any(isinstance(parts[-1], LazyArray) for parts, _ in bodies)
-        self.size_bytes, self._pickle_parts = at, len(bodies[0][0])
-
-    def array_ranges(self) -> Iterator[tuple[int, int]]:
-        """Where each array starts and stops. Arrays that overlap are one."""
-        after_pickle = 1 + _is_padding(self._parts[1]) + self._pickle_parts
-        has_table = self._parts[0][4] & _HAS_VIEWS
-        for index in range(after_pickle, len(self._parts) - bool(has_table)):
-            if self._lengths[index] and not _is_padding(self._parts[index]):
-                yield self._starts[index], self._starts[index + 1]
+        self.size_bytes = at
 
     def whole(self) -> bytes:
         whole = b"".join(self.pieces(0, self.size_bytes) if self.lazy else self._parts)
@@ -99,10 +91,6 @@ class Block:
         joined = memoryview(pieces[0] if len(pieces) == 1 else b"".join(pieces))
         _check_size(joined.nbytes, stop - start)
         return joined
-
-
-def _is_padding(part: Any) -> bool:
-    return type(part) is bytes and len(part) < ALIGN and part is PADDINGS[len(part)]
 
 
 def _check_size(found_bytes: int, expected_bytes: int) -> None:

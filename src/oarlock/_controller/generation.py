@@ -32,7 +32,6 @@ from oarlock._controller.placement.connectors import Connector, LocalConnector
 from oarlock._controller.placement.placement import Placement
 from oarlock._controller.placement.reservation import Reservation
 from oarlock._controller.saved import known_hosts
-from oarlock._controller.transfer.sent_arrays import SentArrays
 from oarlock._health.rendezvous import wait_for_members
 from oarlock._io import tls
 from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, deadline
@@ -106,8 +105,6 @@ class Generation:
             known_hosts.add(self.host_list)
         self.results = Results(spec)
         self.meter = Meter(spec)
-        self.sent_arrays: SentArrays | None = None
-        """While a supervisor's `set_up` or update runs on it."""
         for index, reservation in enumerate(self._reservations if self.hosts else ()):
             reservation.reading = partial(self.meter.frame, with_counts=not index)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)

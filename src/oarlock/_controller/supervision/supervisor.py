@@ -32,7 +32,6 @@ from oarlock._controller.supervision.roster import Roster
 from oarlock._controller.supervision.routing import fittest
 from oarlock._controller.supervision.scheduler import POLL_S, Scheduler
 from oarlock._controller.supervision.waiter import Overdue, Waiter
-from oarlock._controller.transfer.pins import Pins
 from oarlock._os.threads import start_thread
 from oarlock._protocol.readings import Replicas
 from oarlock.errors import OarlockError, SessionClosed, SessionEnded
@@ -103,8 +102,7 @@ class Supervisor(Generic[_T]):
         self._id = secrets.token_hex(8)
         set_up = partial(_with_kept_values, set_up, roster)
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
-        pins = Pins(lambda: roster.replicas_wanted + standby > 1 and not roster.kept)
-        self._builder = Builder(set_up, on_failure, workers, options, pins)
+        self._builder = Builder(set_up, on_failure, workers, options)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
 
     @property
