@@ -225,6 +225,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
   [Flaws that the checks found](flaws.md) ·
   [Passing the suite on two cores](passing-on-two-cores.md) ·
   [Landing 0.4](landing-0.4.md) ·
+  [A first check of 0.9](a-first-check-of-0.9.md) ·
   [Installing 0.7.0, and upgrading to it](installing-and-upgrading-0.7.md) ·
   [What the checks of 0.6.0's fixes left open](what-the-checks-of-0.6-left-open.md) ·
   [A template had six descriptors, and then five](the-sixth-descriptor.md) ·
