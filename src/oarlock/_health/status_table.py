@@ -41,6 +41,8 @@ IS_STOLEN = 10
 """Whether a hypervisor has lately kept the host's cores waiting."""
 IS_ENDING = 11
 """Whether a worker has given up by itself, so that the relay must grant the store no lease."""
+SCRIPTS_INPUT = 12
+"""The inode of the scripts' standard input. Each rank writes it before its script can start a program."""
 FED_NS = 16
 """And a word for each further stream: when the relay last passed on bytes of its commands."""
 

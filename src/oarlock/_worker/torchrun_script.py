@@ -35,6 +35,7 @@ from oarlock._health.status_table import (
     IDLE,
     MOVED_NS,
     RUNS_ALONE,
+    SCRIPTS_INPUT,
     STOP_REQUESTED,
     ScriptStage,
 )
@@ -75,6 +76,7 @@ def run_script(script: Script, restart_count: int) -> NoReturn:
     vars(sys).update(__stdout__=sys.stdout, __stderr__=sys.stderr)  # Or wrapping one anew would close it.
     if script.offered_input is not None:
         take_input(script.offered_input)
+        health.table.head[SCRIPTS_INPUT] = os.fstat(0).st_ino % 2**63
     start_thread("oarlock-script", watch_script, health, stand_in := RelayStandIn(health))
     hide_checked_threads()
     have_copies_show_handlers()
