@@ -88,6 +88,9 @@ def test_a_transfer_that_crawls_for_30_s_is_no_failure(traffic):
         proxy.crawl(30, 60_000 if traffic == "push" else 100_000)
         if traffic == "push":
             ref = session.put(array)
+            # The near host may have taken every chunk of that. This one has no other route.
+            far, other = session.on([2, 3]), pattern(32 * MB, 1)
+            assert far.call(digest, far.put(other)).get(3) == digest(other)
         elif traffic == "sum":
             ref = session.allreduce(ref, "max")
         assert (digest(ref.get(3)) if traffic == "reply" else session.call(digest, ref).get(3)) == digest(
