@@ -38,6 +38,12 @@ Neither record had 64 workers, large arrays, PyTorch or a slow round trip. Two s
 | `make demo`, in a fresh clone | 68cc73a1 | Ran |
 | [Programs that earlier versions got wrong](old-programs-on-0.9.md) | 818f445c | No regression |
 | CI's script | 62da793d | Failed: a new test imported psutil, which only the working copies had. That test also needs `nft`, which CI now installs. |
+| CI's script | 7e11bf01 | Two of 6,738 tests failed, as below. |
+
+- **A trainer got no signal, and lost its save.** The relay polled the ranks' standard input, to tell it from a compressor's pipe. A script that ended between two polls left it unknown. That was so in the one failure of 96 runs under load, and in no other.
+  Each rank now records it, and 320 of 320 passed. By reading, a script that later puts a pipe on its own descriptor 0 is no longer followed, so its trainer counts as one that reads a pipe. The agent still polls, for when a relay is lost.
+- **A push that should crawl ended in 60 ms.** The near host can take every chunk before the slow connection claims one. That is right, and a probe saw it in five of six repeated pushes. The test now also pushes a value that has no other route.
+  A review found all its assertions kept, but noted that either push may now be the one that crawls.
 
 `make sanitize` was not run, although C changed, and nor was the suite on two cores.
 One test raced between two true reports of one failure, in 6 of 24 runs, and now takes either.
