@@ -39,6 +39,7 @@ Neither record had 64 workers, large arrays, PyTorch or a slow round trip. Two s
 | [Programs that earlier versions got wrong](old-programs-on-0.9.md) | 818f445c | No regression |
 | CI's script | 62da793d | Failed: a new test imported psutil, which only the working copies had. That test also needs `nft`, which CI now installs. |
 | CI's script | 7e11bf01 | Two of 6,738 tests failed, as below. |
+| CI's steps, in two fresh clones side by side | 475315ee | Lint, 6,743 tests, 865 of conformance and docs, and 18 of upgrades passed. |
 
 - **A trainer got no signal, and lost its save.** The relay polled the ranks' standard input, to tell it from a compressor's pipe. A script that ended between two polls left it unknown. That was so in the one failure of 96 runs under load, and in no other.
   Each rank now records it, and 320 of 320 passed. By reading, a script that later puts a pipe on its own descriptor 0 is no longer followed, so its trainer counts as one that reads a pipe. The agent still polls, for when a relay is lost.
