@@ -886,3 +886,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | ["No route" is silence](no-route-is-silence.md) | A dial tries again within its limit. Only a refusal is final. |
 | [A stalled log stopped an agent](a-stalled-log.md) | A file is always ready to a poll, so a child writes it. |
 | [`busy` did not cover a thread that was new](busy-and-new-threads.md) | Four gaps, from a thread's start to its exit |
+| [Where the main job's time goes](where-the-main-job-goes.md) | Each phase at full size, beside its limit |
