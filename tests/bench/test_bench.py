@@ -144,6 +144,13 @@ def test_a_wrong_step_fails_the_run():
         waits_s(lambda index, x: x + (index == 3))
 
 
+def test_serve_reports_the_part_of_a_wait_that_no_step_was_running():
+    arguments = "serve --workers 2 --duration 0.3 --step-ms 2 --rate 100 --seed 1 --json"
+    report = json.loads(CliRunner().invoke(app, arguments.split()).stdout)
+    assert 0 < report["way_small_ms"] < report["worst_ms"]
+    assert 0 < report["way_large_ms"] < report["worst_ms"]
+
+
 @pytest.mark.parametrize(
     ("arguments", "figures"),
     [

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import time
+from array import array
 from collections.abc import Callable
 
 import ml_dtypes
@@ -43,16 +45,32 @@ class Member:
         return oarlock.store()
 
 
-def chain(rewrite: bool) -> Chain:
-    return Chain(oarlock.rank(), oarlock.size(), STEP_DTYPE, rewrite)
+class TimedChain(Chain):
+    """Remembers each step's size, and how long this worker was in it."""
+
+    def __init__(self, rewrite: bool) -> None:
+        super().__init__(oarlock.rank(), oarlock.size(), STEP_DTYPE, rewrite)
+        self.sizes_bytes, self.times_s = array("l"), array("d")
+
+
+def chain(rewrite: bool) -> TimedChain:
+    return TimedChain(rewrite)
 
 
 def _add_up(x: Array, out: Array) -> None:
     oarlock.allreduce(x, "sum", out=out)
 
 
-def step(chain: Chain, x: Array) -> Array:
-    return chain.step(x, _add_up)
+def step(chain: TimedChain, x: Array) -> Array:
+    start_s = time.perf_counter()
+    result = chain.step(x, _add_up)
+    chain.sizes_bytes.append(x.nbytes)
+    chain.times_s.append(time.perf_counter() - start_s)
+    return result
+
+
+def step_times(chain: TimedChain) -> tuple[list[int], list[float]]:
+    return chain.sizes_bytes.tolist(), chain.times_s.tolist()
 
 
 def reduction(dtype: str, op: str, seed: int) -> Reduction:

@@ -142,6 +142,8 @@ class OpenLoop:
 
 class Serving(OpenLoop):
     _server: Server
+    scheduled_waits_s: list[float]
+    """Those of the latest `run`, in the order in which its steps returned."""
 
     def run(self) -> Figures:
         """Warms up, holds the load, checks the ledgers, then steps back to back for a quarter as long."""
@@ -149,7 +151,7 @@ class Serving(OpenLoop):
         server.prepare(self._load.streams, self._load.rewrite)
         self.back_to_back(0, WARM_UP_STEPS * self._load.streams)
         cpu_before, start = server.cpu_seconds(), time.perf_counter()
-        waits_s = self.on_schedule()
+        self.scheduled_waits_s = waits_s = self.on_schedule()
         commands_per_s = cores = steps_per_s = None
         if late := waits_s.count(math.inf):
             print(f"{late} steps failed. Waiting for any that are still queued.", file=sys.stderr)

@@ -15,10 +15,12 @@ import oarlock
 from . import meters
 from .open_loop import WARM_UP_STEPS, Load, Serving
 from .system import SessionSystem
-from .workload import MIB, require, sample, shard
+from .workload import MIB, ROW_BYTES, require, sample, shard
 
 TRAFFIC = ("fetch", "gather", "push", "scatter", "argument")
 _CALL_PERIOD_S = 0.005
+_WAY_BYTES = {"way_small_ms": (0, ROW_BYTES), "way_large_ms": (28 * ROW_BYTES, math.inf)}
+"""The least and the most of the steps that each figure covers: 8 KiB, and 224 to 256 KiB."""
 
 
 class _Traffic:
@@ -84,14 +86,29 @@ class _Traffic:
             repeating.result()
 
 
+def _ways(system: SessionSystem, waits_s: list[float]) -> meters.Figures:
+    """The median of a step's way out and back: its wait, less the time for which all workers were in it.
+
+    They leave a step's last sum together, so that is the time of the last to start. No clocks are compared.
+    """
+    steps = list(zip(waits_s, system.step_times()[WARM_UP_STEPS:], strict=False))
+    figures: meters.Figures = {}
+    for name, (least, most) in _WAY_BYTES.items():
+        ways_s = [wait_s - time_s for wait_s, (size_bytes, time_s) in steps if least <= size_bytes <= most]
+        figures[name] = meters.percentile(ways_s, 50) * 1000 if ways_s else None
+    return figures
+
+
 def serve(system: SessionSystem, load: Load, push_mib: int = 0) -> meters.Figures:
-    serving = Serving(system, load)
-    if not push_mib:
-        return serving.run()
-    pushed: meters.Figures = {}
-    traffic = _Traffic(system.session, system.workers, push_mib * MIB, load.seed)
-    with traffic.running("push", partial(pushed.__setitem__, "pushed_gb_per_s")):
+    serving, pushed = Serving(system, load), meters.Figures()
+    if push_mib:
+        traffic = _Traffic(system.session, system.workers, push_mib * MIB, load.seed)
+        with traffic.running("push", partial(pushed.__setitem__, "pushed_gb_per_s")):
+            figures = serving.run()
+    else:
         figures = serving.run()
+    if load.streams == 1 and not (figures["failed_steps"] or figures["error"]):
+        figures |= _ways(system, serving.scheduled_waits_s)
     return figures | pushed
 
 

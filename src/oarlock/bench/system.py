@@ -56,6 +56,13 @@ class SessionSystem:
         done(None if future.exception() else future.result())
         self._step_done.set()
 
+    def step_times(self) -> list[tuple[int, float]]:
+        """The size in bytes of each of stream 0's steps, and the least time that any worker spent in it."""
+        sizes, times_s = zip(
+            *self.session.call(oarlock_tasks.step_times, self._chains[0]).gather(), strict=True
+        )
+        return list(zip(sizes[0], map(min, zip(*times_s, strict=True)), strict=True))
+
     def wait(self, timeout_s: float) -> None:
         if self._step_done.wait(timeout_s):
             self._step_done.clear()
