@@ -13,16 +13,19 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, get_args
 
+from msgspec.structs import replace
+
 from oarlock._controller.commands.backlog import Backlog
 from oarlock._io.frames import pack
 from oarlock._metrics.totals import Past, Peaks, Totals, highest, with_peaks
 from oarlock._native import Timeline
-from oarlock._protocol.readings import Loss, Reading, Replicas, StreamReading, Switch, Withdrawal
+from oarlock._protocol.readings import Label, Loss, Reading, Replicas, StreamReading, Switch, Withdrawal
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import now_s
 from oarlock.errors import Cause
 
 PEAKS_S = 5.0
+_LONGEST_VERSION = 200
 
 
 class Source(NamedTuple):
@@ -41,6 +44,8 @@ class Meter:
         self.sources: Callable[[], list[Source]] = list
         self.replicas: Callable[[], Replicas | None] = type(None)
         self.switch: Switch | None = None
+        self.role = self.version = ""
+        """A supervisor sets these, on any thread, for `oarlock status`."""
 
     def tick(self) -> None:
         """Due every `PEAKS_S`. A peak is noted before it is taken too, or a reader could miss it."""
@@ -50,9 +55,12 @@ class Meter:
 
     def frame(self, *, with_counts: bool) -> bytes:
         """For an agent. Only one gets the counts, so that sums over a fleet are right."""
-        return pack(
+        reading = (
             self.read() if with_counts else Reading(self.name, self._generation, replicas=self.replicas())
         )
+        role = self.role or ("starting" if reading.replicas else "")
+        version = self.version[:_LONGEST_VERSION].encode(errors="backslashreplace").decode()
+        return pack(replace(reading, label=Label(role, version)))
 
     def read(self) -> Reading:
         streams = [self._read_stream(*each) for each in enumerate(self.sources())]

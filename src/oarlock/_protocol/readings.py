@@ -35,6 +35,14 @@ class Replicas(Struct, frozen=True, array_like=True):
     """On the controller's clock."""
 
 
+class Label(Struct, frozen=True):
+    """What a supervisor says of one of its sessions. It is a part of `HostStatus`, and so only ever grows."""
+
+    role: str = ""
+    version: str = ""
+    """That of the last update that it has."""
+
+
 class Reading(Struct, tag=True, frozen=True):
     name: str
     generation: str = ""
@@ -44,3 +52,4 @@ class Reading(Struct, tag=True, frozen=True):
     replicas: Replicas | None = None
     lost_at: dict[Loss, float] = {}
     """When earlier generations of this name last ended so. They may have taken all their agents with them."""
+    label: Label = Label()

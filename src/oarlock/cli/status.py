@@ -60,6 +60,9 @@ class SessionRow(msgspec.Struct):
     ranks: dict[str, list[int]] = {}
     """By host."""
     name: str = ""
+    role: str = ""
+    version: str = ""
+    """These two are from its supervisor, if it has one."""
 
 
 class Fleet(msgspec.Struct):
@@ -111,6 +114,8 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
             )
             session = sessions.setdefault((reservation.generation, reservation.controller), new)
             session.store = session.store or reservation.store
+            if not session.role:
+                session.role, session.version = reservation.label.role, reservation.label.version
             session.slots += reservation.slots
             session.ranks.setdefault(host, []).extend(reservation.ranks)
     # A host that was cut off blames the controller. It learns of an ending last, but its clock may be behind.
@@ -172,9 +177,9 @@ def _print_fleet(fleet: Fleet) -> None:
     if sessions:
         print()
         _print_table(
-            ("session", "controller", "slots", "hosts", "name"),
+            ("session", "controller", "slots", "hosts", "role", "name"),
             (
-                (s.generation or "(between generations)", s.controller, s.slots, len(s.ranks), s.name)
+                (s.generation or "(between generations)", s.controller, s.slots, len(s.ranks), s.role, s.name)
                 for s in sessions
             ),
         )
@@ -229,7 +234,17 @@ def _print_members(members: list[MemberStatus]) -> None:
             print(printable(f"\nrank {m.rank} on {m.host} is {m.slowdown:.0%} slower than the others"))
 
 
-def _find(fleet: Fleet, wanted: str) -> SessionRow:
+def _print_service(sessions: list[SessionRow], fleet: Fleet) -> None:
+    _print_table(
+        ("session", "controller", "role", "version", "workers", "hosts"),
+        ((s.generation, s.controller, s.role, s.version, s.workers, ",".join(s.ranks)) for s in sessions),
+    )
+    for host in fleet.hosts:
+        if host.state == "unreachable":
+            print(printable(f"{host.host} may have more, but could not be reached: {host.problem}"))
+
+
+def _find(fleet: Fleet, wanted: str) -> list[SessionRow]:
     """A name, even an ended session's, comes before a part of an id, which a short name may well be."""
     running = [session for session in fleet.sessions if session.generation]
     found = [each for each in running if each.name == wanted]
@@ -246,10 +261,10 @@ def _find(fleet: Fleet, wanted: str) -> SessionRow:
         raise ValueError(printable(doubt + problems + earlier))
     if not found and last:
         raise ValueError(printable(last))
-    if len(found) != 1:
+    if len(found) != 1 and not (found and found[0].name == wanted):
         ids = "".join(f"\n  {session.generation}" for session in found)
         raise ValueError(printable(f"{len(found)} running sessions match {wanted!r}{ids}"))
-    return found[0]
+    return sorted(found, key=lambda each: (each.role != "serving", each.role, each.generation))
 
 
 def _stack(session: SessionRow, rank: int, secret: bytes) -> str:
@@ -263,7 +278,7 @@ def _stack(session: SessionRow, rank: int, secret: bytes) -> str:
 
 def status(
     session: Annotated[
-        str | None, typer.Argument(help="A session's name, or any unique part of its generation.")
+        str | None, typer.Argument(help="A session's or service's name, or any unique part of a generation.")
     ] = None,
     hosts: Hosts = None,
     stack: Annotated[
@@ -271,7 +286,7 @@ def status(
     ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
-    """Shows a fleet's hosts, sessions and recent endings, or what one session's workers are doing."""
+    """Shows a fleet's hosts, sessions and endings; a service's sessions; or what one's workers are doing."""
     if stack and session is None:
         raise typer.BadParameter("name the session whose worker you mean", param_hint="--stack")
     secret = load_secret()
@@ -280,13 +295,21 @@ def status(
     if session is None or not answered:
         _print_json(**msgspec.structs.asdict(fleet)) if as_json else _print_fleet(fleet)
         raise typer.Exit(0 if answered else 1)
-    found = _find(fleet, session)
+    found, *others = sessions = _find(fleet, session)
+    if others and stack:
+        ids = "".join(f"\n  {each.generation}" for each in sessions)
+        raise ValueError(printable(f"--stack needs one session: give one of these in place of the name{ids}"))
+    if others:
+        return _print_json(name=session, sessions=sessions) if as_json else _print_service(sessions, fleet)
     if not found.store:
         raise ValueError("the session is still starting: try again")
     members = Connector(found.store, secret).query(Hello("status", found.generation), STATUS, ANSWER_S)
     stacks = {rank: _stack(found, rank, secret) for rank in stack or ()}
     if as_json:
-        return _print_json(**msgspec.structs.asdict(found), members=members, stacks=stacks)
+        return _print_json(**msgspec.structs.asdict(found), members=members, stacks=stacks, sessions=sessions)
+    if found.role:
+        _print_service(sessions, fleet)
+        print()
     print(printable(f"session {found.generation}, controller {found.controller}, store {found.store}\n"))
     _print_members(members)
     for rank, text in stacks.items():

@@ -74,6 +74,10 @@ class Replica(Generic[_T]):
     def hosts(self) -> frozenset[str]:
         return frozenset(hosts_of(self.session))
 
+    def label(self, role: str) -> None:
+        """For `oarlock status`."""
+        self.session._generation.meter.role = role
+
     def overlaps(self, other: Replica[_T]) -> bool:
         return not self.hosts.isdisjoint(other.hosts)
 
