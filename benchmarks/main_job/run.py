@@ -37,6 +37,7 @@ def parse():
     add("--shard-mib", type=int, default=2048, help="a multiple of 64")
     add("--sparse", action="store_true", help="leave 99.9%% of the file as holes, if it would not fit")
     add("--duration", type=float, default=30, help="seconds of serving")
+    add("--step-ms", type=float, default=Load.step_ms, help="raise it where the links cannot hold the load")
     add("--silence", action="store_true", help="end by stopping one host's processes, which stay stopped")
     return parser.parse_args()
 
@@ -133,8 +134,8 @@ def next_model(supervisor, old, since, why, args):
     return model
 
 
-def serve(model, duration_s):
-    loop = OpenLoop(model, Load(duration_s, SEED))
+def serve(model, args):
+    loop = OpenLoop(model, Load(args.duration, SEED, step_ms=args.step_ms))
     loop.back_to_back(0, WARM_UP_STEPS)
     model.session.send(list.clear, model.spans)
     start, waits_s, end = time.time(), loop.on_schedule(), time.time()
@@ -156,7 +157,7 @@ def main():
         model = next_model(supervisor, None, since, "cold", args)
         with model.session.busy(60):
             say("link", 0, 0, gb_per_s=bare_tcp.to_last_worker_gb_per_s(model.session))
-        serve(model, args.duration)
+        serve(model, args)
         faults = {"worker killed": (signal.raise_signal, signal.SIGKILL)}
         for why, call in (faults | ({"host silent": (stop_host,)} if args.silence else {})).items():
             since = time.time()
