@@ -18,7 +18,8 @@ def reading(cores, interface):
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     mine = [row[1:] for row in rows if row[0] in cores]
     ticks = {name: sum(int(row[index]) for row in mine) for index, name in enumerate(CPU_FIELDS)}
-    link = Path("/proc/net/dev").read_text().partition(f" {interface}:")[2].split()
+    words = Path("/proc/net/dev").read_text().split()
+    link = words[words.index(f"{interface}:") + 1 :]
     return ticks | {"received": int(link[0]), "sent": int(link[8]), "at": time.time()}
 
 
