@@ -167,12 +167,12 @@ def test_a_service_that_is_down_may_have_more_of_a_host_whose_drain_is_undone(tm
 
     kept, path = [], tmp_path / "hosts"
     options = {"hosts": path, "on_failure": undo_between_attempts, "placement_timeout_s": 0.1}
-    monkeypatch.setattr("oarlock._controller.supervision.scheduler._HUNG_S", 600)
+    monkeypatch.setattr("oarlock._controller.supervision.jobs._HUNG_S", 600)
     with rig.fleet_of(2, 1) as hosts, oarlock.Supervisor(lambda session: session, 2, **options) as supervisor:
         path.write_text(f"{hosts[0]} slots=1\n{hosts[1]}")
         first = state_of(supervisor)
         path.write_text("\n".join(hosts))
-        supervisor._scheduler._spare_backoff._until = float("inf")  # It tries no move while it serves.
+        supervisor._scheduler._planner._spare_backoff._until = float("inf")  # No move while it serves.
         cli("drain", hosts[0])
         os.kill(part_of(first, "agent", 1).pid, signal.SIGKILL)
         until(lambda: first.ending and supervisor.serving, 60)

@@ -163,6 +163,47 @@ def test_sessions_of_one_name_avoid_each_other_even_if_they_start_together():
         assert leased(hosts) == [5, 2, 2]
 
 
+@pytest.mark.parametrize("is_local", [False, True])
+def test_missing_replicas_are_set_up_side_by_side_on_hosts_of_their_own(is_local):
+    def set_up(session):
+        together.wait(60)
+        return Model(session)
+
+    together = threading.Barrier(3)
+    with rig.fleet_of(2, 2, 2) as hosts, replicated(3, set_up, hosts=None if is_local else hosts) as sup:
+        assert is_local or leased(hosts) == [1, 1, 1]
+        for model in (lost := models(sup)):
+            model.kill()
+        until(lambda: sup.serving == 3 and not lost & models(sup), 60)
+
+
+def test_a_replica_that_finds_no_room_fails_no_request_while_another_is_being_set_up():
+    def set_up(session):
+        until(lambda: len(failures) > 1, 60)
+        return Model(session)
+
+    options = {"replicas": 2, "patience_s": 0, "on_failure": (failures := []).append}
+    with rig.fleet_of(1) as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts, **options) as supervisor:
+        assert ask(supervisor) == 0 and isinstance(failures[0], oarlock.FleetFull)
+
+
+def test_on_failure_runs_one_call_at_a_time_though_set_ups_fail_together():
+    def set_up(session):
+        if len(calls) < 3:
+            together.wait(60)
+            session.call(os._exit, 1).get()
+        return Model(session)
+
+    def on_failure(_):
+        calls.append(alone.acquire(blocking=False))
+        time.sleep(0.1)
+        alone.release()
+
+    together, alone, calls = threading.Barrier(3), threading.Lock(), []
+    with replicated(3, set_up, on_failure=on_failure):
+        assert calls == [True] * 3
+
+
 def test_a_supervisor_needs_a_replica():
     with pytest.raises(ValueError, match="at least one replica"):
         oarlock.Supervisor(Model, 1, replicas=0)

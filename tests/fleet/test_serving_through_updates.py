@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from oarlock._controller.supervision import scheduler
+from oarlock._controller.supervision import jobs, scheduler
 from tests.fleet.test_replicas import replicated
 from tests.fleet.test_update import Held, Model, ask, held_update, load, serving
 from tests.support.fleet import paused, until
@@ -131,7 +131,7 @@ def test_a_slow_update_is_not_taken_for_a_hang_when_a_later_session_runs_it(monk
         ran_on.append(model)
         time.sleep(2)
 
-    monkeypatch.setattr(scheduler, "_HUNG_S", 0.5)
+    monkeypatch.setattr(jobs, "_HUNG_S", 0.5)
     with replicated(1) as supervisor:
         supervisor.update(slow)
         supervisor.resize(2)

@@ -14,7 +14,7 @@ from functools import partial
 import pytest
 
 import oarlock
-from oarlock._controller.supervision import scheduler
+from oarlock._controller.supervision import jobs
 from tests.support import sessions as rig
 from tests.support.fleet import agent, check_serves, cli, hosts_of, leased, replaced, state_of
 from tests.support.processes import Process, until
@@ -83,7 +83,7 @@ def test_patience_holds_while_set_up_hangs_and_the_next_call_tries_again(call):
 @pytest.mark.long
 @pytest.mark.parametrize("hangs", [False, True], ids=["slow", "hung"])
 def test_a_restarts_set_up_runs_alone_while_its_callers_have_time_for_another(hangs, monkeypatch):
-    monkeypatch.setattr(scheduler, "_HUNG_S", 0.1)
+    monkeypatch.setattr(jobs, "_HUNG_S", 0.1)
     with (
         Hanging(1) as set_up,
         ThreadPoolExecutor(1) as others,
@@ -291,7 +291,7 @@ def test_no_number_of_hung_calls_stops_a_supervisor(hanging, monkeypatch):
             released.wait(200)
         return result
 
-    monkeypatch.setattr(scheduler, "_HUNG_S", 0.05)
+    monkeypatch.setattr(jobs, "_HUNG_S", 0.05)
     hangs, released, has_served = itertools.count(), threading.Event(), False
     options = {"patience_s": 10, "on_failure": partial(call, "on_failure")}
     with rig.fleet_of(12) as hosts:  # noqa: SIM117

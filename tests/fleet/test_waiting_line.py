@@ -85,7 +85,7 @@ def test_the_first_in_line_takes_its_slots_as_soon_as_they_are_free(waits_for, f
 
 @pytest.mark.parametrize("then", ["gets room", "closes"])
 def test_a_supervisor_keeps_its_place_between_attempts(then, fleet, waiting, monkeypatch):
-    def fail_for_ever(backoff):
+    def fail_for_ever(backoff, *_):
         backoff._until = float("inf")
 
     monkeypatch.setattr("oarlock._controller.supervision.backoff.Backoff.fail", fail_for_ever)
@@ -214,7 +214,7 @@ def test_a_session_that_lost_a_host_goes_before_an_earlier_new_one(is_supervised
 @pytest.mark.long
 @pytest.mark.parametrize("fault", ["pause", "crash"])
 def test_a_new_session_leaves_a_host_that_returns_to_the_recovery_that_waits(fault, waiting, monkeypatch):
-    def fail_until_told(backoff):
+    def fail_until_told(backoff, *_):
         backoff._until = float("inf") if Urgency.RECOVERY in waiting else 0
 
     monkeypatch.setattr("oarlock._controller.supervision.backoff.Backoff.fail", fail_until_told)
@@ -232,8 +232,8 @@ def test_a_new_session_leaves_a_host_that_returns_to_the_recovery_that_waits(fau
         with host_paused(struck.pid):
             if fault == "crash":
                 signal_all(process_tree(struck.pid), signal.SIGKILL)
-            backoff = supervisor._scheduler._outage_backoff
-            until(lambda: not backoff.is_over, 60)
+            backoff = supervisor._scheduler._planner._outage_backoff
+            until(lambda: not backoff.is_over(time.monotonic()), 60)
         if fault == "crash":
             enter(agent("--slots", "1", listen=address))
         is_overtaken = bool(wait([new], 2).done)

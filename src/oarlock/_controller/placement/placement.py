@@ -13,7 +13,7 @@ import ipaddress
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -148,7 +148,7 @@ def _lost_locally(how: str) -> Exception:
 
 @dataclass
 class SupervisedHosts:
-    """What a supervisor gives its sessions as `hosts`. It updates the fields before it places one."""
+    """What a supervisor gives a session as `hosts`, anew for each attempt."""
 
     host_list: HostList
     avoid: Mapping[str, int] = field(default_factory=dict)
@@ -170,6 +170,7 @@ class SupervisedHosts:
     """Not to be used at all."""
     starved: Collection[int] = ()
     """Likewise, the machines that a replica is to leave for lack of processor time."""
+    on_placed: Callable[[Sequence[Node]], object] = bool
 
 
 class FleetPlacement(Placement):
@@ -183,6 +184,10 @@ class FleetPlacement(Placement):
         super().__init__(workers, load_secret())
         if self._supervised:
             self.suspected = self._supervised.suspected
+
+    def supervise(self, hosts: SupervisedHosts) -> None:
+        """Before a restart, or a search for room to make one."""
+        self._supervised = hosts
 
     @property
     def _search(self) -> partial[SlotSearch]:
@@ -230,7 +235,10 @@ class FleetPlacement(Placement):
         while True:
             try:
                 self._fill_by(overdue)
-                return self._place.leave()
+                self._place.leave()
+                if self._supervised:
+                    self._supervised.on_placed(self.nodes)
+                return
             except Refused:  # The secret may have been changed while this waited for a host.
                 if any(each.open for each in self.reservations) or load_secret() == self.secret:
                     raise

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import math
 import random
-import time
 
 _FIRST_BACKOFF_S, _MAX_BACKOFF_S = 0.1, 5.0
+_random: random.Random = random.SystemRandom()
 
 
 class Backoff:
@@ -16,11 +17,13 @@ class Backoff:
 
     def reset(self) -> None:
         self._next_s = self._until = 0.0
+        self._failed_at = -math.inf
 
-    def fail(self) -> None:
-        self._until = time.monotonic() + self._next_s * random.SystemRandom().uniform(0.5, 1)
-        self._next_s = min(max(2 * self._next_s, _FIRST_BACKOFF_S), _MAX_BACKOFF_S)
+    def fail(self, now: float, began: float) -> None:
+        """What began before the last failure ran beside that, and counts as one with it."""
+        if began >= self._failed_at:
+            self._failed_at, self._until = now, now + self._next_s * _random.uniform(0.5, 1)
+            self._next_s = min(max(2 * self._next_s, _FIRST_BACKOFF_S), _MAX_BACKOFF_S)
 
-    @property
-    def is_over(self) -> bool:
-        return time.monotonic() >= self._until
+    def is_over(self, now: float) -> bool:
+        return now >= self._until

@@ -31,12 +31,12 @@ class Retiree:
         self._in_the_way_since = math.inf
         self.loss: SessionEnded | None = None
         """What `end` has cut short."""
-        self._since = time.monotonic()
+        self.since = math.inf
+        """When the planner first saw it."""
 
-    @property
-    def is_about_to_go(self) -> bool:
+    def is_about_to_go(self, now: float) -> bool:
         """A long block, command or exit may prove this wrong, so it holds only briefly."""
-        return time.monotonic() - self._since < _BRIEFLY_S
+        return now - self.since < _BRIEFLY_S
 
     def await_last_use(self, overdue: float, should_stop: Callable[[], bool]) -> None:
         """It must be idle at two looks in a row, so that a result can be read just after its block."""
@@ -73,9 +73,9 @@ class Retiree:
         if loss and (self._was_idle or not self.session._generation.end_seen):
             raise loss
 
-    def note_in_the_way(self, hurry_s: float, *, is_outage: bool) -> None:
+    def note_in_the_way(self, now: float, hurry_s: float, *, is_outage: bool) -> None:
         """An attempt has failed for lack of slots. Those that keep failing cut a long exit short."""
-        self._in_the_way_since = min(self._in_the_way_since, now := time.monotonic())
+        self._in_the_way_since = min(self._in_the_way_since, now)
         if now - self._in_the_way_since > max(0 if is_outage else hurry_s, CLOSE_TIMEOUT_S):
             self.cut_exit_short()
 

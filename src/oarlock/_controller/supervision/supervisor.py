@@ -77,7 +77,7 @@ class Supervisor(Generic[_T]):
     Nothing starts until it is first used. Then it keeps `replicas` sessions serving and `standby` more
     set up, restarts what ends, and leaves draining hosts. `on_failure` gets the error that ended each
     generation, and that of each attempt to start one that will be retried. It and `set_up` run on the
-    supervisor's threads, one at a time unless one seems to have hung.
+    supervisor's threads. `set_up` must be thread-safe, since replicas are set up side by side.
     """
 
     def __init__(
