@@ -1,6 +1,5 @@
 """Property tests of how values become bytes, with no processes involved."""
 
-import marshal
 import operator
 
 import ml_dtypes
@@ -12,7 +11,6 @@ from hypothesis.extra import numpy as arrays
 
 from oarlock._codec import flat
 from oarlock._codec.values import Serialized, allocate, load
-from oarlock._native import MARSHAL_VERSION
 from tests.support import sessions as rig
 
 thorough = settings(max_examples=len(rig.seeds(300)), deadline=None, database=None, print_blob=True)
@@ -140,9 +138,8 @@ def test_the_shortcut_for_small_arrays_is_exact_or_declines(dtype):
         array = np.zeros(shape, dtype)
         if array.size and not array.dtype.hasobject:
             np.frombuffer(array, np.uint8)[:] = np.arange(array.nbytes) % 2
-        if shortened := flat.flatten(array, tail := [], 0, 1 << 20):
-            payload = b"".join(flat.with_tail(marshal.dumps(shortened, MARSHAL_VERSION), tail))
-            copy = flat.unflatten(marshal.loads(payload), payload)
+        if parts := flat.flatten(array, 1 << 20):
+            (copy,) = flat.unmarshal_flat(b"".join(parts))
             assert (copy.dtype, copy.dtype.metadata, copy.shape) == (array.dtype, array.dtype.metadata, shape)
             assert copy.tobytes() == array.tobytes()
             assert copy.flags.writeable

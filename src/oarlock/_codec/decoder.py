@@ -6,7 +6,6 @@ A definition that cannot be loaded, as when an import fails, is an error of each
 from __future__ import annotations
 
 import contextlib
-import marshal
 import pickle
 import weakref
 from collections import Counter
@@ -16,22 +15,23 @@ from typing import Any, NamedTuple, NoReturn
 
 from xxhash import xxh3_64_hexdigest
 
+import oarlock._codec.flat  # noqa: F401  It tells the native code about arrays.
 from oarlock._codec import classes, functions, methods
 from oarlock._codec.arrays import view_array
 from oarlock._codec.blocks import Progress, load
 from oarlock._codec.classes import ClassRecord
 from oarlock._codec.copied_modules import checked, watched
-from oarlock._codec.flat import unflatten
 from oarlock._codec.names import known_places, look_up
 from oarlock._codec.namespaces import kept, load_or_undo, watch_for_cycles
 from oarlock._codec.pickler import enum_member
-from oarlock._native import call_in_turn, call_positional
+from oarlock._native import call_positional
 
-POSITIONAL, FLAT, PICKLE, BLOCK = range(4)
-"""The forms of a call. The first two are simple arguments to a function that captures nothing, with a ref as
-a tuple of its key. POSITIONAL is a head, as `head_of` makes it, and the marshalled arguments. FLAT marshals a
-name or a definition's number, arguments and keywords, with arrays after them. The others are one pickle,
-alone or with its buffers."""
+POSITIONAL, PICKLE, BLOCK = range(3)
+"""The forms of a call. POSITIONAL is for simple arguments to a function that captures nothing: a head, as
+`head_of` makes it, and the arguments as `flat` describes them, with a ref as a tuple of its key, and any
+keywords last. The others are one pickle, alone or with its buffers."""
+HEAD_BYTES = 4096
+"""Far more than any name takes."""
 
 _SMALL_BYTES = 64 << 10
 """What a call of this size has captured, but for refs, can wait for Python's collector."""
@@ -156,10 +156,8 @@ class Decoder:
         self._definitions, self._classes = _Definitions(), _Classes()
         self._seeds = seeds(self._definitions, self._classes.__getitem__, self._resolve_and_watch)
         _decoders.append(weakref.ref(self))
-        tables = known_places, look_up, self._definitions, resolve, before_call
-        self._call_positional, self.call_in_turn = (
-            partial(each, *tables) for each in (call_positional, call_in_turn)
-        )
+        self.tables = known_places, look_up, self._definitions, resolve, before_call
+        self._call_positional = partial(call_positional, *self.tables)
 
     def define(self, block: Any) -> list[Stale]:
         definitions, exports, first_values, joining, variables, users, dropped = load(block)
@@ -248,9 +246,6 @@ class Decoder:
             watch_for_cycles()
         return load(block, self._on_progress, self._seeds)
 
-    def _function(self, name: str | int) -> Any:
-        return functions.build(self._definitions, name, {}, 0, ()) if isinstance(name, int) else look_up(name)
-
     def load(self, block: Any) -> Any:
         """A value that `Encoder.serialize` wrote."""
         return load(block, self._on_progress)
@@ -258,11 +253,7 @@ class Decoder:
     def call(self, form: int, payload: Any) -> Any:
         if form == POSITIONAL:
             return self._call_positional(payload, self.on_call)
-        if form == FLAT:
-            name, flat, kwargs = marshal.loads(payload)
-            function, resolve = self._function(name), self._resolve
-            args = [resolve(arg[0]) if type(arg) is tuple else unflatten(arg, payload) for arg in flat]
-        elif form == PICKLE:
+        if form == PICKLE:
             function, args, kwargs = load_or_undo(pickle.loads, payload, buffers=self._seeds)
         else:
             function, args, kwargs = load_or_undo(self._load_block, payload)

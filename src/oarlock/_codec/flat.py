@@ -2,6 +2,7 @@
 
 `marshal` carries numbers and short text faithfully. An array becomes a list of its dtype, its shape and how
 far from the payload's end its bytes start. They follow what `marshal` wrote, which so never copies them.
+native/flat.c writes and reads that form.
 """
 
 from __future__ import annotations
@@ -12,51 +13,26 @@ from typing import Any
 
 import numpy as np
 
-from oarlock._io.frames import Payload
-from oarlock._native import MAX_PARTS
+from oarlock._native import is_plain as is_plain
+from oarlock._native import marshal_flat as marshal_flat
+from oarlock._native import unmarshal_flat as unmarshal_flat
+from oarlock._native import use_arrays
 
-_ALIGN = 16
-_PADDINGS = [bytes(count) for count in range(_ALIGN)]
-_MAX_TAIL_PARTS = MAX_PARTS - 5
 _dtype_names: dict[type, tuple[np.dtype, bytes]] = {}
-_dtype_named = functools.lru_cache(64)(pickle.loads)
 
 
-def flatten(value: Any, tail: list[Any], tail_bytes: int, limit_bytes: int) -> list[Any] | None:
-    """Puts an ordinary array in front of `tail`, and returns what stands for it. Its last is the new size.
-
-    Returns None for anything else, or if the tail would be too long.
-    """
-    if type(value) is not np.ndarray or not 0 < (size_bytes := value.nbytes) <= limit_bytes - tail_bytes:
+def _name_dtype(dtype: np.dtype) -> bytes | None:
+    """Only for the dtypes that their class describes completely."""
+    if not dtype.isbuiltin or not dtype.isnative or dtype.hasobject or dtype.metadata or dtype.kind in "mM":
         return None
-    dtype = value.dtype
-    known, name = _dtype_names.get(type(dtype), (None, b""))
-    if known is not dtype:
-        # These are the dtypes that their class describes completely.
-        if (
-            not dtype.isbuiltin
-            or not dtype.isnative
-            or dtype.hasobject
-            or dtype.metadata
-            or dtype.kind in "mM"
-        ):
-            return None
-        _dtype_names[type(dtype)] = dtype, (name := name or pickle.dumps(dtype))
-    if not value.flags.c_contiguous or len(tail) > _MAX_TAIL_PARTS:
-        return None
-    tail[:0] = value, (padding := _PADDINGS[-size_bytes % _ALIGN])
-    return [name, value.shape, tail_bytes + size_bytes + len(padding)]
+    name = _dtype_names[type(dtype)][1] if type(dtype) in _dtype_names else pickle.dumps(dtype)
+    _dtype_names[type(dtype)] = dtype, name
+    return name
 
 
-def with_tail(head: bytes, tail: list[Any]) -> list[Any]:
-    """A payload in parts, which refers to the arrays."""
-    return [head, _PADDINGS[-len(head) % _ALIGN], *tail]
+use_arrays(np.ndarray, _dtype_names, _name_dtype, functools.lru_cache(64)(pickle.loads))
 
 
-def unflatten(flat: Any, payload: Payload) -> Any:
-    """An array takes over a `bytearray`, and copies `bytes`."""
-    if type(flat) is not list:
-        return flat
-    name, shape, back_bytes = flat
-    block = payload if type(payload) is bytearray else bytearray(payload[-back_bytes:])
-    return np.ndarray(shape, _dtype_named(name), block, len(block) - back_bytes)
+def flatten(value: Any, limit_bytes: int) -> list[Any] | None:
+    """A payload in parts, for one plain value or ordinary array within the limit. Otherwise None."""
+    return marshal_flat(b"", (value,), limit_bytes) if type(value) is np.ndarray or is_plain(value) else None

@@ -7,9 +7,11 @@ from oarlock._native.calls import *
 from oarlock._native.chunks import *
 from oarlock._native.counters import *
 from oarlock._native.ending_threads import *
+from oarlock._native.executor import *
 from oarlock._native.exit_status import *
 from oarlock._native.file_probe import *
 from oarlock._native.file_runs import *
+from oarlock._native.flat import *
 from oarlock._native.frame_parser import *
 from oarlock._native.frames import *
 from oarlock._native.functions import *

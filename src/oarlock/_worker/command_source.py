@@ -14,7 +14,7 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.ring import RingStream
-from oarlock._native import SPIN_NS, slice_ns
+from oarlock._native import SPIN_NS, Ring, slice_ns
 from oarlock._protocol.timing import PING_S
 from oarlock._queues.memory import Load, QueueMemory
 
@@ -29,11 +29,14 @@ _STOLEN_SPIN_NS = 50_000_000
 """Long enough to keep a core from one step of a model to the next."""
 _CROWDED, _STOLEN = int(Load.CROWDED), int(Load.STOLEN)
 _BATCH_BYTES = 4096
-"""How much to take from a ring at a time. A fetch need not wait while all that is behind it is decoded."""
+"""How much to take from a ring at a time, for whoever reads ahead."""
 
 
 class ChannelSource:
     """Commands from a pipe or a socket."""
+
+    ring: Ring | None = None
+    """If they come in one, from which the executor takes them itself."""
 
     def __init__(self, health: StreamHealth, stream: ByteStream) -> None:
         self._health, self._stream = health, stream
@@ -58,7 +61,7 @@ class RingSource(ChannelSource):
     def __init__(self, health: StreamHealth, memory: QueueMemory) -> None:
         stream: RingStream = memory.command_ring()
         super().__init__(health, stream)
-        self.receive = partial(stream.ring.frames, _BATCH_BYTES)
+        self.ring, self.receive = stream.ring, partial(stream.ring.frames, _BATCH_BYTES)
         self._wait, self._load, self._is_relayed = stream.ring.wait, memory.load, not health.spec.direct
         self._process_words = health.table.row(health.rank, 0).words
         self._head, self._workers = health.table.head, health.table.node.count

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable
 from itertools import takewhile
 from typing import Any
 
-from oarlock._codec.decoder import POSITIONAL
+from oarlock._codec.decoder import HEAD_BYTES, POSITIONAL
 from oarlock._io.frames import Frame
 from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, FETCH, FREE, SEND, STAGED, held
@@ -106,6 +106,6 @@ class EarlyFrees:
         if kind == FETCH:
             return [self._first_key + marshal.loads(payload)[1]]
         if kind in (SEND, CALL) and detail & (2 * STAGED - 1) == POSITIONAL:
-            arguments = marshal.loads(bytes(payload).partition(b"\0")[2])
+            arguments = marshal.loads(payload[bytes(payload[:HEAD_BYTES]).index(0) + 1 :])
             return [each[0] for each in arguments if type(each) is tuple]
         return ()

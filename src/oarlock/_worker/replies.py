@@ -6,20 +6,19 @@ array in it is resized, or a tensor shrinks, the fetch fails.
 
 from __future__ import annotations
 
-import marshal
 import os
 import threading
 from typing import Any
 
 import msgspec
 
-from oarlock._codec.flat import flatten, with_tail
+from oarlock._codec.flat import flatten
 from oarlock._codec.values import Serialized
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.frames import encode
 from oarlock._io.ring import RingStream
-from oarlock._native import MARSHAL_VERSION, marshal_value
+from oarlock._native import marshal_value
 from oarlock._protocol import commands
 from oarlock._protocol.commands import REPLY_CHUNK_BYTES, TURN_BYTES, Raised
 from oarlock._protocol.health import Wait
@@ -58,16 +57,11 @@ class Replier:
         if plain := marshal_value(value, commands.PREFETCH_BYTES):
             self._write(commands.PREFETCHED, key, plain)
 
-    def prepare(self, value: Any) -> bytes | list[Any] | Serialized:
+    def prepare(self, value: Any) -> list[Any] | Serialized:
         """The step that runs user code, and so may raise."""
-        if plain := marshal_value(value, REPLY_CHUNK_BYTES):
-            return plain
-        tail: list[Any] = []
-        if flat := flatten(value, tail, 0, REPLY_CHUNK_BYTES):
-            return with_tail(marshal.dumps(flat, MARSHAL_VERSION), tail)
-        return Serialized.of_shared(value, self._health.moved)
+        return flatten(value, REPLY_CHUNK_BYTES) or Serialized.of_shared(value, self._health.moved)
 
-    def value(self, fetch: int, prepared: bytes | list[Any] | Serialized) -> None:
+    def value(self, fetch: int, prepared: list[Any] | Serialized) -> None:
         if not isinstance(prepared, Serialized):
             self._write(commands.FLAT_VALUE, fetch, prepared)
         elif (size_bytes := prepared.size_bytes) <= REPLY_CHUNK_BYTES:

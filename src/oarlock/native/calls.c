@@ -1,39 +1,11 @@
-/* Marshals calls and values that are plain. */
+/* Marshals calls whose arguments are flat, and makes them. */
+#include "calls.h"
+#include "counters.h"
 #include "functions.h"
 #include "objects.h"
-#include "permits.h"
-#include <marshal.h>
 
-enum { MARSHAL_VERSION = 2 }; /* The last that keeps no table of repeated objects. */
-
-/* The values that marshal carries faithfully, and that nothing can alter. Subclasses are neither. */
-static bool plain(PyObject *value) {
-    if (PyLong_CheckExact(value) || PyFloat_CheckExact(value) || PyBool_Check(value) || value == Py_None)
-        return true;
-    return (PyUnicode_CheckExact(value) || PyBytes_CheckExact(value)) && PyObject_Length(value) <= 1 << 16;
-}
-
-static PyObject *py_is_plain(PyObject *module, ARGUMENTS) {
-    PyObject *value;
-    PARSE("o", &value);
-    return PyBool_FromLong(plain(value));
-}
-
-static PyObject *marshal_within(PyObject *value, uint64_t limit) {
-    PyObject *bytes = PyMarshal_WriteObjectToString(value, MARSHAL_VERSION);
-    if (bytes && (uint64_t)PyBytes_GET_SIZE(bytes) > limit) Py_SETREF(bytes, Py_NewRef(Py_None));
-    return bytes;
-}
-
-static PyObject *py_marshal_value(PyObject *module, ARGUMENTS) {
-    uint64_t limit_bytes;
-    PyObject *value;
-    PARSE("on", &value, &limit_bytes);
-    return plain(value) ? marshal_within(value, limit_bytes) : Py_NewRef(Py_None);
-}
-
-static PyObject *key_name, *holders_name, *inputs_name, *pending_name, *cause_name, *check_name,
-    *command_name, *called_in_name;
+static PyObject *key_name, *holders_name, *inputs_name, *cause_name, *check_name, *command_name,
+    *called_in_name;
 
 /* NULL, with no error, if there is nothing. */
 static PyObject *find_at(PyObject *place) {
@@ -56,12 +28,12 @@ static bool attribute_is(PyObject *object, PyObject *name, PyObject *expected) {
     return Py_XDECREF(value), value == expected;
 }
 
-/* `values`, with each ref as a tuple of its key. NULL if any other is not plain, or a ref needs a check. */
+/* `values`, with each ref as a tuple of its key. NULL if any other is not flat, or a ref needs a check. */
 static PyObject *flat_values(PyObject *values, PyObject *ref_type, PyObject *ranks) {
     PyObject *flat = NULL;
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(values); i++) {
         PyObject *value = PyTuple_GET_ITEM(values, i);
-        if (plain(value)) continue;
+        if (is_plain(value) || is_array(value)) continue;
         if ((PyObject *)Py_TYPE(value) != ref_type || !attribute_is(value, holders_name, ranks) ||
             !attribute_is(value, inputs_name, Py_None) || !(flat = flat ?: PySequence_List(values)) ||
             !(value = Py_BuildValue("(N)", PyObject_GetAttr(value, key_name))))
@@ -86,121 +58,71 @@ static PyObject *py_marshal_positional(PyObject *module, ARGUMENTS) {
         (entry = by_address(args[BARE], PyFunction_GET_CODE(function))) &&
         !is_unchanged(PyTuple_GetItem(entry, 1), function))
         Py_CLEAR(entry);
-    PyObject *body = entry ? marshal_within(values, PyLong_AsLong(args[LIMIT])) : NULL;
-    if (body && body != Py_None && (payload = PyList_New(2))) {
-        PyList_SET_ITEM(payload, 0, Py_NewRef(PyTuple_GET_ITEM(entry, 0)));
-        PyList_SET_ITEM(payload, 1, Py_NewRef(body));
-    }
-    Py_XDECREF(entry), Py_XDECREF(values), Py_XDECREF(body);
+    if (entry) payload = marshal_flat(PyTuple_GET_ITEM(entry, 0), values, PyLong_AsLong(args[LIMIT]));
+    Py_XDECREF(entry), Py_XDECREF(values);
     return payload || PyErr_Occurred() ? payload : Py_NewRef(Py_None);
 }
 
-enum { PLACES, LOOK_UP, DEFINITIONS, RESOLVE, BEFORE_CALL, DECODER_COUNT };
-
 /* `head` is a name, or # and a definition's number. Decoding and hashing a name takes a tenth of a small
    command's time, so the last is kept. What it names is not. */
-static PyObject *function_for(PyObject *const *decoder, const char *head) {
+static PyObject *function_for(const Decoder *decoder, const char *head) {
     static PyObject *last_name;
     PyObject *key, *function;
     if (*head == '#') {
         key = PyLong_FromLongLong(strtoll(head + 1, NULL, 10));
-        function = key ? build_function(decoder[DEFINITIONS], key, NULL, NULL, NULL) : NULL;
+        function = key ? build_function(decoder->definitions, key, NULL, NULL, NULL) : NULL;
         return Py_XDECREF(key), function;
     }
     if (!last_name || strcmp(head, PyUnicode_AsUTF8(last_name)))
         Py_XSETREF(last_name, PyUnicode_FromString(head));
     if (!(key = Py_XNewRef(last_name))) return NULL;
-    PyObject *place = Py_XNewRef(PyDict_GetItem(decoder[PLACES], key));
+    PyObject *place = Py_XNewRef(PyDict_GetItem(decoder->places, key));
     function = place ? find_at(place) : NULL;
-    if (!function && !PyErr_Occurred()) function = PyObject_CallOneArg(decoder[LOOK_UP], key);
+    if (!function && !PyErr_Occurred()) function = PyObject_CallOneArg(decoder->look_up, key);
     return Py_XDECREF(place), Py_DECREF(key), function;
 }
 
-static PyObject *call_positional(PyObject *const *decoder, PyObject *payload, PyObject *on_call) {
-    Buffer bytes = {0};
-    if (PyObject_GetBuffer(payload, &bytes, PyBUF_SIMPLE)) return NULL;
-    Py_ssize_t start = strnlen(bytes.buf, bytes.len) + 1;
-    REQUIRE(start < bytes.len);
-    PyObject *values = PyMarshal_ReadObjectFromString((char *)bytes.buf + start, bytes.len - start);
-    if (!values || PyTuple_Size(values) < 0) return Py_XDECREF(values), NULL;
-    PyObject *function = function_for(decoder, bytes.buf);
-    for (Py_ssize_t i = 0; function && i < PyTuple_GET_SIZE(values); i++) {
-        PyObject *ref = PyTuple_GET_ITEM(values, i);
-        if (!PyTuple_CheckExact(ref)) continue;
-        PyObject *value = PyObject_Call(decoder[RESOLVE], ref, NULL);
-        if (!value || PyTuple_SetItem(values, i, value)) Py_CLEAR(function);
-        /* The collector stops tracking a tuple of plain values, which this no longer is. */
-        if (!PyObject_GC_IsTracked(values)) PyObject_GC_Track(values);
-    }
-    PyObject *result = function ? PyObject_CallNoArgs(decoder[BEFORE_CALL]) : NULL;
-    if (result && on_call != Py_None) Py_SETREF(result, PyObject_CallOneArg(on_call, function));
-    if (result) Py_SETREF(result, PyObject_Call(function, values, NULL));
-    Py_XDECREF(function), Py_DECREF(values);
-    return result;
+PyObject *call_positional(const Decoder *decoder, Received payload, PyObject *on_call) {
+    size_t start = strnlen(payload.data, payload.size) + 1;
+    REQUIRE(start < payload.size);
+    Owned *values = unmarshal_flat(payload, start);
+    Owned *function = values ? function_for(decoder, payload.data) : NULL;
+    if (!function) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(values);
+    PyObject **items = &PyTuple_GET_ITEM(values, 0);
+    PyObject *keywords = count && PyDict_CheckExact(items[count - 1]) ? items[--count] : NULL;
+    for (Py_ssize_t i = 0; i < count; i++)
+        if (PyTuple_CheckExact(items[i]) &&
+            !replace_value(values, i, PyObject_Call(decoder->resolve, items[i], NULL)))
+            return NULL;
+    Owned *checked = PyObject_CallNoArgs(decoder->before_call);
+    if (checked && on_call != Py_None) Py_SETREF(checked, PyObject_CallOneArg(on_call, function));
+    return checked ? PyObject_VectorcallDict(function, items, count, keywords) : NULL;
 }
 
 static PyObject *py_call_positional(PyObject *module, ARGUMENTS) {
+    Buffer payload = {0};
+    PyObject *on_call;
     REQUIRE(arg_count == DECODER_COUNT + 2);
-    return call_positional(args, args[DECODER_COUNT], args[DECODER_COUNT + 1]);
+    if (!parse(args + DECODER_COUNT, 2, "ro", &payload, &on_call)) return NULL;
+    return call_positional((Decoder *)args, (Received){payload.buf, payload.len, args[DECODER_COUNT]},
+                           on_call);
 }
 
 static PyObject *py_begin_call(PyObject *module, ARGUMENTS) {
-    enum { HEALTH, LEASED, WORKER, COUNT };
-    REQUIRE(arg_count == COUNT);
-    Owned *leased = PyObject_CallNoArgs(args[LEASED]);
-    Owned *cause = leased ? PyObject_GetAttr(args[WORKER], cause_name) : NULL;
-    if (!cause) return NULL;
-    Owned *checked =
-        leased == Py_True && cause == Py_None ? Py_NewRef(Py_None) : CALL_METHOD(check, args[HEALTH]);
+    enum { HEALTH, DONE, WORKER, COUNT };
+    REQUIRE(arg_count == COUNT && Py_IS_TYPE(args[DONE], &CountersType));
+    bool may_go_on =
+        is_leased((Counters *)args[DONE], now_ns()) && attribute_is(args[WORKER], cause_name, Py_None);
+    if (PyErr_Occurred()) return NULL;
+    Owned *checked = may_go_on ? Py_NewRef(Py_None) : CALL_METHOD(check, args[HEALTH]);
     Owned *command = checked ? PyObject_GetAttr(args[HEALTH], command_name) : NULL;
     return !command || PyObject_SetAttr(args[HEALTH], called_in_name, command) ? NULL : Py_NewRef(Py_None);
 }
 
-/* Whether `next` is a frame of the same kind and detail as `frame`, with the following number. */
-static bool follows(PyObject *next, PyObject *frame) {
-    return PyTuple_CheckExact(next) && PyTuple_GET_SIZE(next) == 4 &&
-           PyTuple_GET_ITEM(next, 0) == PyTuple_GET_ITEM(frame, 0) && /* Small ints are shared. */
-           PyTuple_GET_ITEM(next, 1) == PyTuple_GET_ITEM(frame, 1) &&
-           PyLong_AsLongLong(PyTuple_GET_ITEM(next, 2)) - 1 == PyLong_AsLongLong(PyTuple_GET_ITEM(frame, 2));
-}
-
-/* It changes every few milliseconds, and costs next to nothing to read. */
-static int64_t clock_tick(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
-    return now.tv_sec * 1000000000LL + now.tv_nsec;
-}
-
-/* Returns at the clock's next tick at the latest, since the caller has work of its own between commands. */
-static PyObject *py_call_in_turn(PyObject *module, ARGUMENTS) {
-    PyObject *health, *finish, *frame, *later, *result;
-    if (!parse(args + DECODER_COUNT, arg_count - DECODER_COUNT, "oooo", &health, &finish, &frame, &later))
-        return NULL;
-    REQUIRE(PyList_CheckExact(later) && PyTuple_Size(frame) == 4);
-    int64_t tick = clock_tick();
-    for (Py_INCREF(frame); (result = call_positional(args, PyTuple_GET_ITEM(frame, 3), Py_None));) {
-        Py_ssize_t last = PyList_GET_SIZE(later) - 1;
-        if (PyCoro_CheckExact(result) || last < 0 || !follows(PyList_GET_ITEM(later, last), frame)) break;
-        Py_SETREF(result, Py_NewRef(Py_None));
-        if (expire_permit() || clock_tick() != tick) break;
-        Py_SETREF(result, PyObject_GetAttr(health, pending_name));
-        if (result != Py_None) break;
-        Py_SETREF(result, PyObject_CallOneArg(finish, PyTuple_GET_ITEM(frame, 2)));
-        if (result != Py_True || PyList_GET_SIZE(later) != last + 1) break;
-        Py_SETREF(frame, PyList_GET_ITEM(later, last));
-        Py_SET_SIZE(later, last);
-        Py_CLEAR(result);
-        if (!begin_command(health, PyTuple_GET_ITEM(frame, 2))) break;
-    }
-    Py_DECREF(frame);
-    return result;
-}
-
 static PyMethodDef functions[] = {
-    EXPORT(marshal_positional), EXPORT(call_positional), EXPORT(call_in_turn),  EXPORT(begin_call),
-    EXPORT(is_plain),           EXPORT(find_at),         EXPORT(marshal_value), {NULL}};
+    EXPORT(marshal_positional), EXPORT(call_positional), EXPORT(begin_call), EXPORT(find_at), {NULL}};
 ON_IMPORT(module) {
-    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(pending) || INTERN(cause) ||
-           INTERN(check) || INTERN(command) || INTERN(called_in) ||
-           PyModule_AddFunctions(module, functions) || ADD_NUMBER(module, MARSHAL_VERSION);
+    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(cause) || INTERN(check) ||
+           INTERN(command) || INTERN(called_in) || PyModule_AddFunctions(module, functions);
 }

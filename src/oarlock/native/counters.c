@@ -1,16 +1,8 @@
 /* A counter for each worker, which it may advance only while its lease holds. */
-#include "waiting.h"
+#include "counters.h"
 #include <stdatomic.h>
 
 enum { STAMP_WORD = 8 }; /* After a counter's own cache line, which others poll. */
-
-typedef struct {
-    PyObject_HEAD
-    Py_buffer memory, lease;
-    CounterArray counters;
-    size_t index;
-    int64_t forks;
-} Counters;
 
 static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Counters *self = (Counters *)type->tp_alloc(type, 0);
@@ -55,22 +47,22 @@ static PyObject *py_sleep_until(Counters *self, ARGUMENTS) {
     return PyBool_FromLong(await_all(own, value, 0, slice_ns) < 0);
 }
 
-static bool holds(Py_buffer *lease, int64_t now) { return *(_Atomic int64_t *)lease->buf > now; }
+bool is_leased(Counters *self, int64_t now) { return *(_Atomic int64_t *)self->lease.buf > now; }
+
+bool finish_command(Counters *self, int64_t value, int64_t now) {
+    if (!is_leased(self, now) || self->forks != forks) return false;
+    Counter *own = counter(self->counters, self->index);
+    atomic_store_explicit((_Atomic int64_t *)own + STAMP_WORD, now, memory_order_relaxed);
+    return publish(own, value), true;
+}
 
 static PyObject *py_finish(Counters *self, ARGUMENTS) {
     uint64_t value;
     PARSE("n", &value);
-    int64_t now = now_ns();
-    if (!holds(&self->lease, now) || self->forks != forks) Py_RETURN_FALSE;
-    Counter *own = counter(self->counters, self->index);
-    atomic_store_explicit((_Atomic int64_t *)own + STAMP_WORD, now, memory_order_relaxed);
-    publish(own, value);
-    Py_RETURN_TRUE;
+    return PyBool_FromLong(finish_command(self, value, now_ns()));
 }
 
-static PyObject *py_leased(Counters *self, ARGUMENTS) {
-    return PyBool_FromLong(holds(&self->lease, now_ns()));
-}
+static PyObject *py_leased(Counters *self, ARGUMENTS) { return PyBool_FromLong(is_leased(self, now_ns())); }
 
 static PyObject *py_values(Counters *self, ARGUMENTS) {
     atomic_thread_fence(memory_order_seq_cst);
@@ -83,10 +75,10 @@ static PyObject *py_values(Counters *self, ARGUMENTS) {
 static PyMethodDef methods[] = {EXPORT(reached), EXPORT(reached_by), EXPORT(sleep_until),
                                 EXPORT(finish),  EXPORT(leased),     EXPORT(values),
                                 {NULL}};
-static PyTypeObject CountersType = {.tp_name = "oarlock._native.Counters",
-                                    .tp_basicsize = sizeof(Counters),
-                                    .tp_new = create,
-                                    .tp_dealloc = (destructor)destroy,
-                                    .tp_methods = methods,
-                                    .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
+PyTypeObject CountersType = {.tp_name = "oarlock._native.Counters",
+                             .tp_basicsize = sizeof(Counters),
+                             .tp_new = create,
+                             .tp_dealloc = (destructor)destroy,
+                             .tp_methods = methods,
+                             .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
 ON_IMPORT(module) { return PyModule_AddType(module, &CountersType); }

@@ -66,7 +66,7 @@ PyObject *raise_corrupt(Parsed parsed, const Header *header, Expected expected) 
                         parsed == BAD_HEADER ? "header" : "payload");
 }
 
-static PyObject *take_frame(Cursor *c, Header *h) {
+PyObject *take_bytes(Cursor *c, const Header *h) {
     bool large = h->kind && h->length >= WRITABLE_BYTES;
     PyObject *payload = (large ? PyByteArray_FromStringAndSize : PyBytes_FromStringAndSize)(NULL, h->length);
     if (!payload) return NULL;
@@ -75,6 +75,12 @@ static PyObject *take_frame(Cursor *c, Header *h) {
     Parsed parsed = take_payload(c, h, to, AT_ONCE);
     retake_gil(thread);
     if (parsed != COMPLETE) return Py_DECREF(payload), raise_corrupt(parsed, h, (Expected){0});
+    return payload;
+}
+
+static PyObject *take_frame(Cursor *c, Header *h) {
+    PyObject *payload = take_bytes(c, h);
+    if (!payload) return NULL;
     PyObject *fields[] = {PyLong_FromLong(h->kind), PyLong_FromUnsignedLong(h->detail),
                           PyLong_FromUnsignedLongLong(h->number), payload};
     PyObject *frame = fields[1] && fields[2] ? PyTuple_New(4) : NULL;

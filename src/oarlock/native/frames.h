@@ -41,7 +41,7 @@ void release(Payload *payload);
 void lay(Cursor *cursor, uint8_t kind, uint32_t detail, uint64_t number, Payload *payload);
 PyObject *build(uint8_t kind, uint32_t detail, uint64_t number, Payload *payload, bool may_release_gil);
 
-/* The parser, in frame_parser.c. It needs no GIL, except in the last two functions. */
+/* The parser, in frame_parser.c. It needs no GIL, except in the last three functions. */
 typedef enum {
     COMPLETE,
     INCOMPLETE,
@@ -76,6 +76,8 @@ Parsed receive_frame(int fd, Tls *tls, Progress *progress, Expected expected, ch
 
 /* Raises `CorruptFrame` for BAD_HEADER, BAD_PAYLOAD, TOO_LONG or UNEXPECTED, and returns NULL. */
 PyObject *raise_corrupt(Parsed parsed, const Header *header, Expected expected);
+/* The verified payload that follows `header`, as `Payload` in _io/frames.py describes it. */
+PyObject *take_bytes(Cursor *cursor, const Header *header);
 /* The verified frames that start before `enough` and stop by `end`. `lacking` is the size of one that does
    not. */
 PyObject *take_frames(Cursor *cursor, uint64_t end, uint64_t enough, uint64_t limit, size_t *lacking);

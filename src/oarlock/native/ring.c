@@ -54,7 +54,7 @@ static size_t room(Ring *self, Cursor *c, size_t size) {
     return self->seen + c->capacity - c->at;
 }
 
-static void consumed(Ring *self, Cursor *c) {
+void consumed(Ring *self, Cursor *c) {
     if (self->counters.count > 1 && (int64_t)c->at > self->position)
         publish(counter(self->counters, 1), c->at);
     self->position = c->at;
@@ -95,16 +95,30 @@ static PyObject *py_read(Ring *self, ARGUMENTS) {
     return bytes;
 }
 
+/* A reader that is far behind leaves the writer's counter, and so its cache line, alone. */
+void look_for_more(Ring *self, size_t enough) {
+    if (self->seen < MAX((int64_t)(self->position + enough), self->wanted))
+        self->seen = counter(self->counters, 0)->value;
+    read_ahead(cursor(self), MIN((size_t)(self->seen - self->position), MIN(enough, 1024)));
+}
+
+Parsed next_header(Ring *self, Header *header, Cursor *c) {
+    *c = cursor(self), self->wanted = c->at + sizeof *header;
+    if (self->seen < self->wanted) return INCOMPLETE;
+    Expected any = {.most = c->capacity - sizeof *header};
+    Parsed parsed = take_header(c, header, any);
+    if (parsed != COMPLETE) return raise_corrupt(parsed, header, any), parsed;
+    self->wanted += header->length;
+    read_ahead((Cursor){c->data, c->capacity, c->at + 512}, self->seen > (int64_t)c->at + 640 ? 128 : 0);
+    return self->seen < self->wanted ? INCOMPLETE : COMPLETE;
+}
+
 static PyObject *take(Ring *self, uint64_t enough) {
+    look_for_more(self, enough);
     Cursor c = cursor(self);
-    /* A reader that is far behind leaves the writer's counter, and so its cache line, alone. */
-    uint64_t end = self->seen >= MAX((int64_t)(c.at + enough), self->wanted)
-                       ? self->seen
-                       : counter(self->counters, 0)->value;
     size_t lacking;
-    read_ahead(c, MIN(end - c.at, MIN(enough, 1024)));
-    PyObject *frames = take_frames(&c, end, c.at + enough, c.capacity - sizeof(Header), &lacking);
-    if (frames) consumed(self, &c), self->seen = end, self->wanted = c.at + (lacking ?: sizeof(Header));
+    PyObject *frames = take_frames(&c, self->seen, c.at + enough, c.capacity - sizeof(Header), &lacking);
+    if (frames) consumed(self, &c), self->wanted = c.at + (lacking ?: sizeof(Header));
     return frames;
 }
 

@@ -13,3 +13,9 @@ typedef struct {
 extern PyTypeObject RingType;
 
 Cursor cursor(Ring *ring);
+/* For a reader: has `seen` show what has come, unless it shows `enough` bytes already. */
+void look_for_more(Ring *ring, size_t enough);
+/* The header of a frame that is whole before `seen`, with `payload` at its payload. Then `consumed` is due.
+   If there is none, it returns INCOMPLETE, and `wait` waits for one. Raises for any other outcome. */
+Parsed next_header(Ring *ring, Header *header, Cursor *payload);
+void consumed(Ring *ring, Cursor *to);

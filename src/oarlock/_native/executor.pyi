@@ -1,0 +1,9 @@
+from typing import Any
+
+def run_commands(*arguments: Any) -> bool:
+    """Runs the commands that have come, or stops after the one that passes 1 ms. Returns whether any ran.
+
+    It takes the first five arguments of `call_positional`, and then: an `Executor`, its `health` and that
+    one's `done`; its ring, or None; frames that come before the ring's, of which the last is the next; the
+    handlers by kind; and a list that `end_command` must empty.
+    """
