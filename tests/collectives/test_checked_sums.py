@@ -61,7 +61,7 @@ def test_any_bits_add_up_alike_in_any_floating_point_mode(dtype, count, items, f
 @pytest.mark.parametrize("dtype", TYPES)
 @pytest.mark.parametrize("count", [3, 4], ids=["two passes", "one pass"])
 def test_every_damaged_byte_is_refused(dtype, count):
-    rows = any_bits(count, 75, dtype)
+    rows = any_bits(count, 300, dtype)
     node, add, out = posted(rows)
     for member in range(1, count):
         start = node.slots.tobytes().index(rows[member].tobytes())

@@ -29,7 +29,7 @@ class End:
 
     def __init__(self, sock):
         sock.setblocking(False)
-        self.links, self.totals = np.array([[sock.fileno()] * 2 + [0, 0, 0]]), np.zeros(2, np.int64)
+        self.links, self.totals = np.array([[sock.fileno()] * 2 + [0, 0, 0, 0]]), np.zeros(2, np.int64)
 
     def steps(self, sends=(), receives=(), packed=False):
         on_link = (tuple((0, region) for region in regions) for regions in (sends, receives))

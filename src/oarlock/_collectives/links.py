@@ -9,6 +9,8 @@ import contextlib
 import copy
 import ipaddress
 import math
+import os
+import socket
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -26,6 +28,9 @@ from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socke
 from oarlock._io.chunks import narrow
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello, OwnerIsAway, dial, split_address
+from oarlock._native import Outbox
+from oarlock._os.memfd import reach, sparse_file
+from oarlock._os.pages import map_file
 from oarlock._os.tcp_info import quiet_ns, tcp_info
 from oarlock._protocol.health import Wait
 from oarlock._protocol.spec import Spec
@@ -37,6 +42,8 @@ _DETOUR = "detour"
 _BUFFER_BYTES = 1 << 20
 """A larger message may have to wait for its receiver on any link."""
 _NEAR_US, _KERNEL_TICKS_NS = 64, 50_000_000
+_OUTBOX_BYTES, _MOST_OUTBOXES = 512 << 10, 8
+"""For each stream. An outbox takes memory only as far as it is used: see native/outbox.c."""
 ENDED_KEY = "oarlock.run/ended/{}"
 """In the store, once that rank's script has ended."""
 _Transport = SocketTransport | RingTransport
@@ -51,6 +58,14 @@ def is_far(spec: Spec, rank: int) -> bool:
 def delay_us(distance: int) -> int:
     """The least that a hop takes on the wire. A distance is coarse, so that it fits beside every frame."""
     return distance and _NEAR_US << distance - 1
+
+
+def _stop_pacing_if_near(connection: ByteStream) -> None:
+    """BBR spreads a frame of over 64 KiB out with timers, which on a short link outlast its bytes."""
+    if (info := tcp_info(connection.read_fd)) and info.least_round_trip_us < 2 * _NEAR_US:
+        with contextlib.suppress(OSError), socket.socket(fileno=os.dup(connection.read_fd)) as sock:
+            if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 class _ScriptHasEnded(Exception):
@@ -149,6 +164,7 @@ class Links:
             key = peer, self._health.stream, _COLLECTIVES
             connection = self._await(partial(self._accepted.get, key), watch)
         narrow(connection, buffers=False)
+        _stop_pacing_if_near(connection)
         self._health.moved()
         return connection
 
@@ -244,12 +260,14 @@ class LinkTable:
 
     def __init__(self, health: StreamHealth, links: Links) -> None:
         self._health, self._links = health, links
-        self.rows = np.zeros((health.size, 5), np.int64)
+        self.rows = np.zeros((health.size, 6), np.int64)
         self._fds, self._awaited, self._read_ns = self.rows[:, :2], self.rows[:, 2], self.rows[:, 3]
         self._fds[:] = -1
         self.totals = health.row.link_bytes
         self._connections: list[ByteStream] = []
-        """Keeps alive the TLS sessions to which `rows` points."""
+        self._outboxes: list[Outbox] = []
+        """These two keep alive the TLS sessions and the outboxes to which `rows` points."""
+        self._outbox_file = -1
 
     def connect(self, peer: int, watch: Watch) -> None:
         if self._fds[peer, 0] < 0:
@@ -257,7 +275,19 @@ class LinkTable:
             self._fds[peer] = connection.read_fd, connection.write_fd
             self.rows[peer, 4] = id(connection.tls) if connection.tls else 0
             self._connections.append(connection)
+            if connection.tls and len(self._outboxes) < _MOST_OUTBOXES:
+                with contextlib.suppress(OSError, MemoryError):  # Without one, its frames are copied.
+                    self.rows[peer, 5] = id(self._new_outbox())
             self._health.words[HAS_LINKS] = 1
+
+    def _new_outbox(self) -> Outbox:
+        if self._outbox_file < 0:
+            self._outbox_file = sparse_file("oarlock-outboxes", _MOST_OUTBOXES * _OUTBOX_BYTES)
+        offset = len(self._outboxes) * _OUTBOX_BYTES
+        reach(self._outbox_file, offset + _OUTBOX_BYTES)
+        memory = map_file(self._outbox_file, _OUTBOX_BYTES, offset)
+        self._outboxes.append(outbox := Outbox(memory, self._outbox_file, offset))
+        return outbox
 
     def distance(self) -> int:
         """Of the longest link, by its quickest round trip. One with no sample yet counts as near."""

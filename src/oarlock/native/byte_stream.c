@@ -1,7 +1,6 @@
 /* Reads and writes on sockets and pipes, plain or under TLS. See _io/byte_stream.py. */
 #include "byte_stream.h"
 #include "tls.h"
-#include <signal.h>
 #include <sys/socket.h>
 
 enum { MAX_BUFFERS = 256 };
@@ -10,21 +9,31 @@ ssize_t read_link(int fd, Tls *tls, const struct iovec *parts, int part_count) {
     return tls ? read_tls(fd, tls, parts, part_count) : readv(fd, parts, part_count);
 }
 
-/* User code may have made SIGPIPE fatal again. Only a socket has a flag against it. For a pipe the signal is
-   held back, and taken if it comes. */
+static sigset_t only_sigpipe(void) {
+    sigset_t set;
+    return sigemptyset(&set), sigaddset(&set, SIGPIPE), set;
+}
+
+sigset_t hold_sigpipe(void) {
+    sigset_t broken_pipe = only_sigpipe(), mask;
+    return pthread_sigmask(SIG_BLOCK, &broken_pipe, &mask), mask;
+}
+
+void drop_sigpipe(sigset_t mask, bool fell_short) {
+    int error = errno;
+    sigset_t broken_pipe = only_sigpipe();
+    if (fell_short) sigtimedwait(&broken_pipe, NULL, &(struct timespec){0});
+    pthread_sigmask(SIG_SETMASK, &mask, NULL), errno = error;
+}
+
 ssize_t write_link(int fd, Tls *tls, const struct iovec *parts, int part_count) {
-    if (tls) return write_tls(fd, tls, parts, part_count);
+    if (tls) return write_tls(fd, tls, NULL, parts, part_count);
     ssize_t count =
         sendmsg(fd, &(struct msghdr){.msg_iov = (void *)parts, .msg_iovlen = part_count}, MSG_NOSIGNAL);
     if (count >= 0 || errno != ENOTSOCK) return count;
-    sigset_t broken_pipe, mask;
-    sigemptyset(&broken_pipe), sigaddset(&broken_pipe, SIGPIPE),
-        pthread_sigmask(SIG_BLOCK, &broken_pipe, &mask);
+    sigset_t mask = hold_sigpipe();
     count = writev(fd, parts, part_count);
-    int error = errno;
-    sigtimedwait(&broken_pipe, NULL, &(struct timespec){0});
-    pthread_sigmask(SIG_SETMASK, &mask, NULL);
-    return errno = error, count;
+    return drop_sigpipe(mask, true), count;
 }
 
 /* For a call that has returned -1. */

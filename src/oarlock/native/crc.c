@@ -39,8 +39,8 @@ WORDS static uint32_t by_words(uint32_t state, const uint8_t *from, size_t size,
 /* For each distance d in bytes, x^(8d+31) and x^(8d-33) modulo the polynomial: they move a lane d bytes on.
  */
 static const uint64_t by16[] = {0xf20c0dfe, 0x493c7d27}, by32[] = {0x3da6d0cb, 0xba4fc28e},
-                      by64[] = {0x740eef02, 0x9e4addf8}, by128[] = {0x6992cea2, 0x0d3b6092},
-                      by256[] = {0xdcb17aa4, 0xb9e02b86};
+                      by128[] = {0x6992cea2, 0x0d3b6092}, by256[] = {0xdcb17aa4, 0xb9e02b86};
+const uint64_t crc_by_64_bytes[] = {0x740eef02, 0x9e4addf8};
 
 /* Asking for lines this far ahead reads memory about a fifth faster than the processor does by itself. */
 enum { AHEAD = 4096 };
@@ -68,11 +68,11 @@ enum { AHEAD = 4096 };
 #define FOLDERS(bits, prefix, ...)                                  \
     FOLDER(by_##bits##_bits, prefix##_storeu_si##bits, __VA_ARGS__) \
     FOLDER(by_##bits##_bits_past_cache, prefix##_stream_si##bits, __VA_ARGS__)
-FOLDERS(128, _mm, "sse4.2,pclmul", __m128i, _mm_clmulepi64_si128, , by16, by64)
+FOLDERS(128, _mm, "sse4.2,pclmul", __m128i, _mm_clmulepi64_si128, , by16, crc_by_64_bytes)
 FOLDERS(256, _mm256, "avx2,vpclmulqdq", __m256i, _mm256_clmulepi64_epi128, _mm256_broadcastsi128_si256, by32,
         by128)
-FOLDERS(512, _mm512, "avx512f,vpclmulqdq", __m512i, _mm512_clmulepi64_epi128, _mm512_broadcast_i32x4, by64,
-        by256)
+FOLDERS(512, _mm512, "avx512f,vpclmulqdq", __m512i, _mm512_clmulepi64_epi128, _mm512_broadcast_i32x4,
+        crc_by_64_bytes, by256)
 #endif
 
 ON_IMPORT(module) {

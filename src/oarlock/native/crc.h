@@ -13,6 +13,8 @@ enum { HUGE_BYTES = 8 << 20 };
 
 /* The width of the vectors that the checksum is folded in, or 0. */
 extern int crc_bits;
+/* The factors that move a lane of a fold 64 bytes on. */
+extern const uint64_t crc_by_64_bytes[2];
 
 /* Asks for the PREFETCH_BYTES at `at`, which another core wrote. */
 enum { PREFETCH_BYTES = 1024 };

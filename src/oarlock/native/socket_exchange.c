@@ -7,6 +7,7 @@
 #include "frames.h"
 #include "plan.h"
 #include "byte_stream.h"
+#include "tls.h"
 #include "waiting.h"
 #include <poll.h>
 
@@ -18,6 +19,7 @@ enum { READING, WRITING };
 typedef struct {
     int64_t fds[2], awaited, read_ns;
     Tls *tls;
+    Outbox *outbox; /* Only with `tls`, and perhaps not then. */
 } Link;
 
 typedef struct Transfer {
@@ -36,11 +38,13 @@ typedef struct {
     Transfer transfers[];
 } Exchange;
 
-static Parsed send_frame(int fd, Tls *tls, Progress *frame, char *data) {
+static Parsed send_frame(int fd, Link *link, Progress *frame, char *data) {
     size_t in_header = MIN(frame->moved, sizeof(Header)), in_data = frame->moved - in_header;
     struct iovec parts[] = {{(char *)&frame->header + in_header, sizeof(Header) - in_header},
                             {data + in_data, frame->header.length - in_data}};
-    ssize_t count = write_link(fd, tls, parts, 2);
+    if (link->outbox) begin_lending(link->outbox, frame->header.number);
+    ssize_t count =
+        link->outbox ? write_tls(fd, link->tls, link->outbox, parts, 2) : write_link(fd, link->tls, parts, 2);
     if (count < 0) return errno == EAGAIN || errno == EINTR ? INCOMPLETE : IO_FAILED;
     return (frame->moved += count) == sizeof(Header) + frame->header.length ? COMPLETE : INCOMPLETE;
 }
@@ -55,17 +59,24 @@ static Outcome move(Transfer *transfer, Call *call) {
     char *data = locate(call, transfer->region);
     size_t size = transfer->region.size, before = frame->moved;
     bool reading = transfer->direction == READING;
-    int fd = transfer->link->fds[transfer->direction];
-    Tls *tls = transfer->link->tls;
+    Link *link = transfer->link;
+    int fd = link->fds[transfer->direction];
     Expected due = {
         .most = size, .least = transfer->packed ? 0 : size, .number = call->tag, .numbered = true};
-    Parsed parsed = reading ? receive_frame(fd, tls, frame, due, data) : send_frame(fd, tls, frame, data);
-    call->culprit = transfer->peer, call->detail = parsed == IO_FAILED ? errno : (int64_t)before;
+    Parsed parsed =
+        reading ? receive_frame(fd, link->tls, frame, due, data) : send_frame(fd, link, frame, data);
+    /* A packed frame's header is read by itself, but seldom comes so. */
+    if (transfer->packed && reading && parsed == INCOMPLETE && frame->moved == sizeof(Header))
+        parsed = receive_frame(fd, link->tls, frame, due, data);
+    call->culprit = transfer->peer, call->detail = parsed == IO_FAILED ? errno : (int64_t)frame->moved;
     if (frame->moved > before) {
         *transfer->total += frame->moved - before, call->moved = true;
-        if (reading) transfer->link->read_ns = now_ns();
+        if (reading) link->read_ns = now_ns();
     }
-    if (reading && parsed == COMPLETE) hear(call, frame->header.detail);
+    if (reading && parsed == COMPLETE) {
+        hear(call, frame->header.detail);
+        if (link->outbox) take_back(link->outbox, call->tag);
+    }
     return outcomes[parsed];
 }
 
