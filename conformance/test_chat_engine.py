@@ -447,29 +447,25 @@ def test_a_text_that_waits_too_long_for_a_replica_finds_the_server_full():
 
 def test_a_restart_runs_no_other_weights_or_configuration_than_the_other_replicas_have(llama, tmp_path):
     checkpoint = Checkpoint(str(shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)))
-    with supervise(checkpoint, Settings(cache_tokens=640, workers=1, standby=0)) as supervisor:
-        os.utime(next(tmp_path.glob("*.safetensors")), (0, 0))
-        with pytest.raises(oarlock.Refused, match="send SIGHUP"):
-            supervisor.replace()
-        config = json.loads((tmp_path / "config.json").read_text())
-        (tmp_path / "config.json").write_text(json.dumps(config | {"rms_norm_eps": 0.5}))
-        with pytest.raises(oarlock.Refused, match="start this again"):
-            supervisor.replace()
-        with pytest.raises(BadInput, match="start this again"):
-            checkpoint.with_new_weights()
+
+    async def main():
+        async with running(checkpoint, workers=1) as (engine, supervisor):
+            before = (path := next(tmp_path.glob("*.safetensors"))).stat()
+            path.write_bytes(path.read_bytes()[: before.st_size // 2].ljust(before.st_size, b"\1"))
+            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+            config = json.loads((tmp_path / "config.json").read_text())
+            (tmp_path / "config.json").write_text(json.dumps(config | {"rms_norm_eps": 0.5}))
+            with supervisor.use() as replica, pytest.raises(oarlock.SessionEnded):
+                replica.workers.session.call(os._exit, 1).get()
+            assert await collect(engine, *TEXTS[SHORT]) == llama[1][SHORT]
+
+    asyncio.run(main())
+    with pytest.raises(BadInput, match="start this again"):
+        checkpoint.with_new_weights()
 
 
-def test_a_restart_refuses_other_weights_of_the_same_size_and_date(llama, tmp_path):
-    checkpoint = Checkpoint(str(shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)))
-    with supervise(checkpoint, Settings(cache_tokens=640, workers=1)) as supervisor:
-        before = (path := next(tmp_path.glob("*.safetensors"))).stat()
-        path.write_bytes(path.read_bytes()[:-4] + b"1234")
-        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
-        with pytest.raises(oarlock.Refused, match="send SIGHUP"):
-            supervisor.replace()
-
-
-def test_a_fault_after_the_weights_were_overwritten_names_the_operators_remedy(llama, tmp_path):
+def test_a_fault_after_the_weights_were_overwritten_names_the_operators_remedy(llama, tmp_path, monkeypatch):
+    monkeypatch.setenv("OARLOCK_KEEP_MIB", "0")
     checkpoint = Checkpoint(str(shutil.copytree(llama[0].folder, tmp_path, dirs_exist_ok=True)))
     with supervise(checkpoint, Settings(cache_tokens=640, workers=1, standby=0)) as supervisor:
         path = next(tmp_path.glob("*.safetensors"))

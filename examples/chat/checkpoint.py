@@ -5,14 +5,12 @@
 """
 
 import contextlib
-import hashlib
 import json
 import os
 import secrets
 from pathlib import Path
 
 import torch
-import xxhash
 from huggingface_hub import hf_hub_download
 from huggingface_hub.errors import EntryNotFoundError
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, GenerationConfig
@@ -33,14 +31,12 @@ class Checkpoint:
     def __init__(self, source: str = DEFAULT_MODEL) -> None:
         self.name = source
         self.version = secrets.token_bytes(16)
-        """Of the weights. It is new for each reading."""
+        """Of the weights. It is new for each reading, and the update that loads that pins its bytes."""
         # A link may come to point at other weights, which only an update may bring in.
         self.folder = Path(source).resolve() if os.path.exists(source) else _download(source)
         try:
             if not (self.folder / "config.json").is_file():
                 raise ValueError("it is not a folder with a config.json")
-            self._config_text = (self.folder / "config.json").read_bytes()
-            self._versions = self._file_versions()
             config = self._config = AutoConfig.from_pretrained(self.folder, trust_remote_code=False)
             _check_arithmetic(config)
             self._check_weights()
@@ -80,13 +76,6 @@ class Checkpoint:
                 f"so it runs on 1 to {heads} workers, not {workers}"
             )
 
-    def check_unchanged(self) -> None:
-        """Each session reads the files anew, and all replicas must give the same tokens."""
-        if (self.folder / "config.json").read_bytes() != self._config_text:
-            raise oarlock.Refused(f"the config.json of {self.name} has changed: start this again")
-        if self._file_versions() != self._versions:
-            raise oarlock.Refused(f"the weights of {self.name} have changed: send SIGHUP to serve them")
-
     def with_new_weights(self) -> "Checkpoint":
         """What its name holds now. Blocks, and raises `BadInput` if more than the weights has changed."""
         new = Checkpoint(self.name)
@@ -97,11 +86,6 @@ class Checkpoint:
     def _all_but_weights(self) -> tuple[object, ...]:
         tokens = self.tokenizer.get_vocab(), self.tokenizer.chat_template, self.end_tokens
         return self.shape, self.context_tokens, *tokens
-
-    def _file_versions(self) -> dict[str, tuple[bytes, int]]:
-        """The date also gives away most files that were changed during a load, and changed back."""
-        paths = {each.path for each in oarlock.checkpoint_tensors(self.folder).values()}
-        return {path: (_digest(path), os.stat(path).st_mtime_ns) for path in paths}
 
     def rule(self, name: str) -> object:
         """How `load_checkpoint` splits a tensor."""
@@ -129,11 +113,6 @@ class Checkpoint:
                 raise ValueError(f"none of its files has the tensor {name}")
             if found[name] != list(parameter.shape):
                 raise ValueError(f"{name} is {found[name]}, but config.json needs {list(parameter.shape)}")
-
-
-def _digest(path: str) -> bytes:
-    with open(path, "rb") as file:
-        return hashlib.file_digest(file, xxhash.xxh3_128).digest()
 
 
 def _check_arithmetic(config: AutoConfig) -> None:

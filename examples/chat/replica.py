@@ -53,9 +53,11 @@ def load(replica: Replica, checkpoint: Checkpoint) -> None:
     workers, is_first = replica.workers, not replica.workers.checkpoint
     try:
         workers.load(checkpoint)
-    except ValueError:  # If the files have changed, an operator's remedy is a signal, and not `replace`.
-        checkpoint.check_unchanged()
-        raise
+    except (OSError, ValueError) as error:
+        if "replace()" not in str(error):
+            raise
+        # No host keeps the pinned weights, and their files have changed. An operator cannot call `replace`.
+        raise oarlock.Refused(f"{checkpoint.name} has changed: send SIGHUP to serve what it has") from error
     if is_first:
         log.info("Worker processes: %s", " ".join(str(member.pid) for member in workers.session.members))
 

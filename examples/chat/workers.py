@@ -57,7 +57,6 @@ class Workers:
         session = self.session
         with session.busy(LOAD_TIMEOUT_S):
             weights = session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
-            checkpoint.check_unchanged()
             self._shard = session.call(Shard, checkpoint.shape, weights, self.pages)
             # A stream's first step is slow. It should not be a user's, least of all on a standby.
             for stream, group in self._groups.items():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import itertools
 import json
 import os
 import shutil
@@ -17,7 +18,7 @@ import pytest
 from safetensors.numpy import save, save_file
 
 import oarlock
-from oarlock._controller.transfer import push
+from oarlock._controller.transfer import checkpoint_files, push
 from oarlock._controller.transfer.pins import Pins
 from tests.support.fleet import until
 
@@ -125,42 +126,59 @@ def test_changes_beside_the_pinned_files_change_nothing(session, run, tmp_path, 
     assert 2 in versions(session.load_checkpoint(folder))
 
 
-@pytest.mark.parametrize("keep", [False, True])
-@pytest.mark.parametrize("size", [SMALL, LARGE])
-def test_a_file_that_is_rewritten_in_place_is_refused_before_it_is_sent(session, run, tmp_path, size, keep):
+@pytest.mark.parametrize(("size", "keep"), [(SMALL, None), (SMALL, False), (LARGE, None), (LARGE, True)])
+def test_a_file_that_is_rewritten_in_place_changes_no_kept_load(session, run, tmp_path, size, keep):
     load = partial(run, session.load_checkpoint, write(tmp_path, 1, size), {"*": 0}, keep=keep)
     load()
     rewrite(tmp_path / "b1.safetensors", [1] * (size - 1) + [2])
-    arrived = [0]
-    for progress in None, lambda done, _: arrived.append(done):
+    assert versions(load()) == versions(load(progress=max)) == {1}
+
+
+def test_a_file_that_is_rewritten_in_place_is_refused_if_no_host_keeps_its_bytes(session, run, tmp_path):
+    load = partial(run, session.load_checkpoint, write(tmp_path, 11, LARGE), {"*": 0}, keep=False)
+    load()
+    rewrite(tmp_path / "b11.safetensors", [2] + [11] * (LARGE - 2) + [2])
+    for progress in None, max:
         with pytest.raises(ValueError, match=REMEDY):
             load(progress=progress)
-    assert max(arrived) == 0
-    rewrite(tmp_path / "b1.safetensors", [1] * size)
-    assert versions(load()) == versions(load(progress=max)) == {1}
+    rewrite(tmp_path / "b11.safetensors", [11] * LARGE)
+    assert versions(load()) == versions(load(progress=max)) == {11}
 
 
 def test_ranks_may_not_trade_shards_nor_paths_their_bytes(session, run, tmp_path):
     def load():
         for name in "a1", "a2":
-            session.load_checkpoint(tmp_path / f"{name}.safetensors", {"a": 0})
+            session.load_checkpoint(tmp_path / f"{name}.safetensors", {"a": 0}, keep=False)
 
-    write(write(tmp_path, 1), 2)
-    for contents in ([1, 1, 2, 2], [3] * 4), ([2, 2, 1, 1], [3] * 4), ([3] * 4, [1, 1, 2, 2]):
+    write(write(tmp_path, 1, LARGE), 2, LARGE)
+    for contents in ([1, 2], [3, 3]), ([2, 1], [3, 3]), ([3, 3], [1, 2]):
         for name, values in zip(("a1", "a2"), contents, strict=True):
-            rewrite(tmp_path / f"{name}.safetensors", values)
+            rewrite(tmp_path / f"{name}.safetensors", np.repeat(values, LARGE // 2))
         with contextlib.nullcontext() if contents[0][0] == 1 else pytest.raises(ValueError, match=REMEDY):
             run(load)
 
 
-def test_deleted_files_are_an_error_unless_the_path_leads_to_a_copy(session, run, current, tmp_path):
-    run(session.load_checkpoint, current)
-    shutil.move(tmp_path / "v1", tmp_path / "copy")
+def test_a_path_that_gave_two_things_in_one_run_is_read_again_in_the_next(session, run, tmp_path):
+    def load():
+        for value in 3, 4:
+            rewrite(tmp_path / "a1.safetensors", [value] * SMALL)
+            yield versions(session.load_checkpoint(tmp_path / "a1.safetensors"))
+
+    write(tmp_path, 1)
+    assert run(lambda: [*load()]) == run(lambda: [*load()]) == [{3}, {4}]
+
+
+def test_deleted_files_that_no_host_keeps_are_an_error_unless_the_path_leads_to_a_copy(
+    session, run, current, tmp_path
+):
+    load = partial(run, session.load_checkpoint, keep=False)
+    load(point(current, write(tmp_path / "v12", 12, LARGE)))
+    shutil.move(tmp_path / "v12", tmp_path / "copy")
     with pytest.raises(FileNotFoundError, match=REMEDY):
-        run(session.load_checkpoint, current)
+        load(current)
     with pytest.raises(ValueError, match=REMEDY):
-        run(session.load_checkpoint, point(current, "v2"))
-    assert versions(run(session.load_checkpoint, point(current, "copy"))) == {1}
+        load(point(current, "v2"))
+    assert versions(load(point(current, "copy"))) == {12}
 
 
 def test_another_path_or_type_must_give_the_same_bytes(session, run, current, tmp_path):
@@ -177,10 +195,11 @@ def test_a_caught_error_lets_no_session_go_without_its_weights(session, run, cur
         with contextlib.suppress(FileNotFoundError):
             session.load_checkpoint(current / "optional.safetensors")
         with contextlib.suppress(ValueError):
-            return session.load_checkpoint(current)
+            return session.load_checkpoint(current, keep=False)
 
-    assert versions(run(load)) == versions(run(load)) == {1}
-    rewrite(current / "a1.safetensors", [2] * SMALL)
+    write(current, 13, LARGE)
+    assert versions(run(load)) == versions(run(load)) == {13}
+    rewrite(current / "a13.safetensors", [2] * LARGE)
     with pytest.raises(ValueError, match=REMEDY):
         run(load)
 
@@ -206,6 +225,29 @@ def test_a_path_may_not_change_between_two_loads_of_a_first_run(session, run, cu
     with pytest.raises(ValueError, match="has changed since this call"):
         run(load, partial(point, current, "v2") if change == "link" else partial(write, current, 2))
     assert run(load, bool) == run(load, partial(point, current, "v1")) == {2}
+
+
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_a_link_may_move_during_a_first_load(session, run, current, size, is_pinned):
+    def moving_rule(_):
+        point(current, "v2")
+
+    write(current, 1, size)
+    load = partial(run, session.load_checkpoint) if is_pinned else session.load_checkpoint
+    assert versions(load(current, moving_rule)) == {1}
+
+
+@pytest.mark.parametrize("moves_at", [0, 1])
+def test_a_link_may_move_between_a_checkpoints_headers(session, current, monkeypatch, moves_at):
+    def read_and_move(*arguments):
+        if next(reads) == moves_at:
+            point(current, "v2")
+        return read_header(*arguments)
+
+    reads, read_header = itertools.count(), checkpoint_files.read_header
+    monkeypatch.setattr(checkpoint_files, "read_header", read_and_move)
+    assert versions(session.load_checkpoint(current)) == {2}
 
 
 def test_a_link_may_move_during_a_later_load(session, run, current):
@@ -287,11 +329,11 @@ def test_hosts_look_for_their_copies_at_the_given_path_until_it_leads_elsewhere(
 
     asked, from_files = set(), push.FromFiles
     monkeypatch.setattr(push, "FromFiles", spy)
-    link = point(tmp_path / "current", write(tmp_path / "v1", 1, LARGE))
-    for target, expected in ("v1", link), ("v1", link), ("v2", tmp_path / "v1"):
+    link = point(tmp_path / "current", write(tmp_path / "v1", 14, LARGE))
+    for target, expected in ("v1", [link]), ("v1", [link]), ("v2", [link, tmp_path / "v1"]):
         asked.clear()
-        run(session.load_checkpoint, point(link, target))
-        assert asked == {str(expected)} and not sent()
+        run(session.load_checkpoint, point(link, target), keep=False)
+        assert asked == {*map(str, expected)} and not sent()
 
 
 def set_up(path, session):
@@ -421,14 +463,17 @@ def test_a_replace_takes_no_session_of_a_later_one_that_was_cancelled(current, t
 
 
 @pytest.mark.parametrize("is_updated", [False, True])
-def test_replace_mends_a_service_whose_files_were_rewritten(current, tmp_path, is_updated):
+def test_replace_mends_a_service_whose_files_were_rewritten(current, tmp_path, monkeypatch, is_updated):
+    monkeypatch.setenv("OARLOCK_KEEP_MIB", "0")
+    for version in 1, 2:
+        write(tmp_path / f"v{version}", version, LARGE)
     with oarlock.Supervisor(partial(set_up, current), 1) as supervisor:
         if is_updated:
             supervisor.update(partial(load_into, tmp_path / "v2"))
         version = 1 + is_updated
         assert served(supervisor) == {version}
         for name in "ab":
-            rewrite(tmp_path / f"v{version}/{name}{version}.safetensors", [3] * SMALL)
+            rewrite(tmp_path / f"v{version}/{name}{version}.safetensors", [3] * LARGE)
         lose_a_session(supervisor)
         with pytest.raises(ValueError, match=REMEDY):
             served(supervisor)

@@ -2,7 +2,7 @@
 
 An entry is a memory file that a worker fills and then seals, so that nobody can change it. It has no path,
 and goes when the agent and the workers that map it have let go. The agent never reads or checks the bytes:
-whoever uses them does.
+whoever uses them does. A kept entry makes way for newer ones, unless a supervisor has pinned it.
 """
 
 from __future__ import annotations
@@ -18,10 +18,12 @@ from functools import partial
 
 from oarlock._host.hold_server import HoldServer
 from oarlock._host.shard_server import Entry, ShardServer
+from oarlock._io.byte_stream import ByteStream
+from oarlock._io.channel import Channel
 from oarlock._io.fd_passing import FdSocket
-from oarlock._io.frames import unpack
+from oarlock._io.frames import Frame, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
-from oarlock._io.loop import Loop
+from oarlock._io.loop import Connection, Loop
 from oarlock._os.cpu_limits import usable_memory_bytes
 from oarlock._protocol.shard_cache import (
     CHUNK_INDEX,
@@ -29,10 +31,12 @@ from oarlock._protocol.shard_cache import (
     FILL,
     FIND,
     KEEP,
+    NAMES,
     OFFER,
     REQUEST,
     Holdings,
     Lookup,
+    Pin,
 )
 from oarlock.errors import ChannelError
 
@@ -40,6 +44,8 @@ MAX_ENTRIES = 4096
 _MESSAGES_A_TURN, _MOST_QUEUED = 64, 1 << 16
 _RECEIVING_S = 1.0
 """An unfinished entry is announced to others only if it has grown this recently."""
+_FREEING_BYTES_S = 2 << 30
+"""Of small pages. The agent may be the last to let go of all that a lost session had, and must not stall."""
 
 
 def capacity_bytes(variable: str) -> int:
@@ -60,7 +66,9 @@ class ShardCache:
         self._kept: dict[str, Entry] = {}
         """From the least recently used to the most."""
         self._offered: dict[int, Entry] = {}
-        """Entries that a worker is filling, or has filled for a push that is not over. By their pipes."""
+        """Entries that a worker is filling, or has filled and still offers. By their pipes."""
+        self._pins: dict[object, set[str]] = {}
+        self._freed_at_s = 0.0
         self._handlers: dict[str, Callable[..., None]] = {
             FIND: self._find,
             FILL: self._fill,
@@ -76,7 +84,27 @@ class ShardCache:
         request = unpack(hello.body, REQUEST)
         if isinstance(request, Lookup):
             return Answer(), partial(self._server.answer, self._holdings(request.names))
+        if isinstance(request, Pin):
+            return Answer(), self._open_pins
         return self._server.admit(request, may_fork=bool(self._saved.entry(request.name)))
+
+    def _open_pins(self, stream: ByteStream) -> None:
+        def hear(frames: list[Frame]) -> None:
+            self._pins[stream] = {*unpack(frames[-1][3], NAMES)}
+            self._keep_pinned()
+
+        def end(_: ChannelError) -> None:
+            self._pins.pop(stream, None)
+            self._keep_pinned()
+
+        Connection(self._loop, Channel(stream), hear, end)
+
+    def _keep_pinned(self) -> None:
+        """Those on offer that did not fit, or made way before their pin had come."""
+        pinned = set[str]().union(*self._pins.values())
+        for entry in [*self._offered.values()]:
+            if entry.name in pinned and entry.name not in self._kept:
+                self._make_room_for(entry)
 
     def _holdings(self, names: list[str]) -> Holdings:
         holdings, recent_s = Holdings([], [], self._server.free_readers), time.monotonic() - _RECEIVING_S
@@ -135,21 +163,31 @@ class ShardCache:
     def _withdraw(self, pipe: int) -> None:
         self._loop.on_readable(pipe, None)
         os.close(pipe)
-        self._offered.pop(pipe).release()
+        (entry := self._offered.pop(pipe)).release()
+        if self._kept.get(entry.name) is not entry:
+            if (wait_s := self._freed_at_s - (now_s := time.monotonic())) > 1:
+                self._loop.after(wait_s, partial(bool, entry))
+            self._freed_at_s = now_s + max(wait_s, 0) + entry.size_bytes / _FREEING_BYTES_S
 
     def _keep(self, name: str, fd: int) -> None:
         if name in self._kept and os.path.sameopenfile(self._kept[name].fd, fd):
             return
         offered = (each for each in self._offered.values() if os.path.sameopenfile(each.fd, fd))
-        entry = next(offered, None) or Entry(name, fd)
-        if not entry.is_whole or entry.size_bytes > self.capacity_bytes:
+        self._make_room_for(next(offered, None) or Entry(name, fd))
+
+    def _make_room_for(self, entry: Entry) -> None:
+        """And keeps it. If it would not fit beside the pinned ones, nothing changes."""
+        name, pinned = entry.name, set[str]().union(*self._pins.values())
+        staying = [self._kept[each].size_bytes for each in self._kept.keys() & pinned if each != name]
+        is_full = sum(staying) + entry.size_bytes > self.capacity_bytes or len(staying) >= self._max_entries
+        if is_full or not entry.is_whole:
             return
         if name in self._kept:
             self._evict(name)
         while (
             self.kept_bytes + entry.size_bytes > self.capacity_bytes or len(self._kept) >= self._max_entries
         ):
-            self._evict(next(iter(self._kept)))
+            self._evict(next(each for each in self._kept if each not in pinned))
         self._kept[name] = entry
         self.kept_bytes += entry.size_bytes
 

@@ -34,7 +34,7 @@ FIND, FILL, KEEP, DROP, OFFER = "find", "fill", "keep", "drop", "offer"
 """
 
 ROUTE = "shards"
-"""Of connections to the agent's port. The hello's body is a `Lookup` or a `Read`."""
+"""Of connections to the agent's port. The hello's body is a `Lookup`, a `Pin` or a `Read`."""
 
 
 class Lookup(Struct, tag=True):
@@ -47,6 +47,10 @@ class Holdings(Struct):
     whole: list[str]
     receiving: list[str]
     free_readers: int
+
+
+class Pin(Struct, tag=True):
+    """Lists of names follow. The shards of the latest are not evicted while the connection is open."""
 
 
 class Read(Struct, tag=True):
@@ -72,7 +76,7 @@ OWN_SENDER_BYTES = 16 << 20
 IDLE_S = 10.0
 """An agent drops a reader that has been idle for this long."""
 READY, BUSY, ABSENT = b"R", b"B", b"A"
-REQUEST, HOLDINGS = decoder_for(Lookup | Read), decoder_for(Holdings)
+REQUEST, HOLDINGS, NAMES = decoder_for(Lookup | Pin | Read), decoder_for(Holdings), decoder_for(list[str])
 
 
 def chunk_count(size_bytes: int) -> int:

@@ -31,6 +31,8 @@ class Shard(Struct, array_like=True):
     """It arrives in the host's cache, where the host's other workers and other hosts can find it."""
     keep: bool = False
     """It stays there afterwards."""
+    lasts: bool = False
+    """If it is large, the cache also offers it for as long as the worker has it, which costs no memory."""
 
 
 class FromCache(Struct, tag=True):

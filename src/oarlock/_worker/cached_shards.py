@@ -11,6 +11,7 @@ import os
 import select
 import time
 from collections.abc import Iterator
+from weakref import WeakSet
 
 from oarlock._compat.finalizers import Finalizer
 from oarlock._io.byte_stream import ByteStream, Watch, deadline, wait_ready
@@ -25,6 +26,9 @@ from oarlock.errors import ChannelError, ResourceExhausted
 AGENT_TIMEOUT_S = 2.0
 _SUSPECTED_TIMEOUT_S, _SUSPECT_FOR_S = 0.1, 10.0
 """An agent that has just failed to answer is not waited for again, or the waits of one push would add up."""
+_LASTING_BYTES, _MOST_LASTING = 16 << 20, 64
+_lasting = WeakSet[Pages]()
+"""Of the shards that stay on offer while they are in use. Each takes a descriptor."""
 
 
 class CacheClient:
@@ -68,7 +72,7 @@ class CacheClient:
 
 
 class NewEntry:
-    """A shard that this worker fills for its host. The agent offers it until this object is dropped."""
+    """A shard that this worker fills for its host. The agent offers it until this, or its memory, goes."""
 
     def __init__(self, cache: CacheClient, shard: Shard) -> None:
         self._cache, self._shard, self.pages = cache, shard, Pages(shard.size_bytes)
@@ -78,7 +82,9 @@ class NewEntry:
         os.ftruncate(self._fd, shard.size_bytes)
         self.pages.share(self._fd)
         theirs, self._reports = (ByteStream([end]) for end in os.pipe())
-        Finalizer(self, self._reports.close)
+        if shard.lasts and shard.size_bytes >= _LASTING_BYTES and len(_lasting) < _MOST_LASTING:
+            _lasting.add(self.pages)
+        Finalizer(self.pages if self.pages in _lasting else self, self._reports.close)
         with contextlib.closing(theirs):
             cache.tell(FILL, shard.name, self._fd, theirs.read_fd)
 

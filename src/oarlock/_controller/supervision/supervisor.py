@@ -325,6 +325,7 @@ class Supervisor(Generic[_T]):
 
     def _stop_scheduler(self) -> None:
         self._builder.is_closed = True
+        self._builder._pins.close()
         self._scheduler.wake()
         # It may need a lock of `logging` or `threading` that a signal handler's own thread holds.
         overdue = time.monotonic() + CLOSE_TIMEOUT_S

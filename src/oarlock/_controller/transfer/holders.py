@@ -8,9 +8,11 @@ from __future__ import annotations
 
 import contextlib
 import ipaddress
+import math
 import random
 import time
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
@@ -30,6 +32,8 @@ from oarlock.errors import ChannelError, ChannelTimeout, Refused, ResourceExhaus
 ANSWER_TIMEOUT_S = 1.0
 _BUDGET_S = 3.0
 """For one search."""
+_STRAGGLER_S = 0.2
+"""After the latest answer, for a search that can do without the rest. One host may just have been lost."""
 _FREE_LOOKUPS = 32
 _BYTES_A_LOOKUP = 2 << 20
 """Asking one host costs the controller about as much as sending this."""
@@ -51,14 +55,37 @@ class HolderSearch:
         neighbour, and are asked outside the budget. Asking them all would cost a wide session its square."""
         self._lookups_left: float = _FREE_LOOKUPS
 
-    def find(self, names: list[str], size_bytes: int, check: Watch, run: Run) -> dict[str, list[Holder]]:
-        """The holders of each name, in random order, so that sessions spread over them."""
+    def expect(self, hosts: Iterable[str]) -> None:
+        """Those are asked first, whether or not the session lists them."""
+        self._useful.update(dict.fromkeys(hosts, True))
+
+    def find(
+        self,
+        names: list[str],
+        size_bytes: int,
+        check: Watch,
+        run: Run,
+        is_at_hand: Callable[[str], bool] = lambda _: False,
+    ) -> dict[str, list[Holder]]:
+        """The holders of each name, in random order, so that sessions spread over them.
+
+        `is_at_hand` says whether a name that has none is not worth a long wait.
+        """
         found: dict[str, list[Holder]] = defaultdict(list)
         hello = Hello(ROUTE, body=msgspec.msgpack.encode(Lookup(names)))
-        overdue_s = time.monotonic() + _BUDGET_S
+        overdue_s, answered_s = time.monotonic() + _BUDGET_S, math.inf
         self._lookups_left = min(self._lookups_left, _FREE_LOOKUPS) + size_bytes / _BYTES_A_LOOKUP
 
+        def watch() -> None:
+            check()
+            if time.monotonic() > answered_s + _STRAGGLER_S and all(
+                any(each.whole and not each.busy for each in found[name]) or is_at_hand(name)
+                for name in names
+            ):
+                raise ChannelError("the others have answered")
+
         def ask(host: str, address: str) -> None:
+            nonlocal answered_s
             settled = all(sum(not each.busy for each in found[name]) >= _ENOUGH for name in names)
             if settled or time.monotonic() >= overdue_s:
                 return
@@ -68,8 +95,8 @@ class HolderSearch:
                 self._lookups_left -= 1
             else:
                 self._useful[host] = False
-            if heard := self._ask(host, address, hello, check):
-                address, answer = heard
+            if heard := self._ask(host, address, hello, watch):
+                (address, answer), answered_s = heard, time.monotonic()
                 for whole, held in ((True, answer.whole), (False, answer.receiving)):
                     for name in held:
                         found[name].append(Holder(address, whole, not answer.free_readers))
@@ -84,7 +111,7 @@ class HolderSearch:
         generation, recent_s = self._generation, time.monotonic() - _SKIP_SILENT_S
         own = {generation.connector_of(node.first).address: node.address for node in generation.spec.nodes}
         draw, hosts = self._random.sample, generation.hosts
-        useful = sorted(self._useful, key=lambda host: (host not in own, self._random.random()))
+        useful = sorted([*self._useful], key=lambda host: (host not in own, self._random.random()))
         in_order = dict.fromkeys(
             [*useful, *own, *draw(hosts, min(most + len(self._silent_at_s), len(hosts)))]
         )

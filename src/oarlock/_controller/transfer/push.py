@@ -7,6 +7,7 @@ and the others there then map that copy. A push returns only when every target h
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import math
 import os
@@ -15,7 +16,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
-from functools import partial
+from functools import cache, partial
 from typing import Any, TypeVar
 
 from oarlock._codec.values import Serialized
@@ -33,10 +34,11 @@ from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.serving_detector import Serving
 from oarlock._controller.transfer.shard_names import CheckpointShare
 from oarlock._health.bulk_work import BULK_BYTES
+from oarlock._io.byte_stream import deadline
 from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
-from oarlock._protocol.shard_cache import chunk_bounds, name_of
+from oarlock._protocol.shard_cache import chunk_bounds, digest_of, name_of
 from oarlock._protocol.timing import PING_S
 from oarlock._protocol.transfer import (
     Arrived,
@@ -48,6 +50,7 @@ from oarlock._protocol.transfer import (
     ShardRequest,
     Source,
 )
+from oarlock.errors import ResourceExhausted
 
 Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
@@ -87,6 +90,7 @@ _BUSY_PAUSE_S, _BUSY_PATIENCE_S, _SLOW_LINK_BYTES_S = 0.2, 2.0, 100e6
 """Busy holders are waited for this long, plus the time that sending would take on a slow link."""
 _FIRST_REVIEW_S, _REVIEW_GROWTH, _TRIAL_CHUNKS = 3.0, 4, 2
 """When holders' pace is compared with the controller's. Each review interrupts them, so they grow rarer."""
+_FILE_PATIENCE_S = 1.0
 _this_thread = threading.local()
 
 
@@ -200,8 +204,15 @@ class _Push:
         # Asking also starts each host's entry, so that none is asked for a shard that it has not heard of.
         cached = [each for value, each in firsts.items() if keep or (value.shard.shared and len(each) > 1)]
         self._fetch_on_host(itertools.chain(*cached), lambda _: FromCache())
-        filed = [each for value, each in firsts.items() if isinstance(value.serialized, CheckpointShare)]
-        self._fetch_on_host(itertools.chain(*filed), _from_files)
+        shares = {v: v.serialized for v in firsts if isinstance(v.serialized, CheckpointShare)}
+        self._fetch_on_host(
+            (each for value in shares for each in firsts[value]), lambda t: FromFiles(shares[t.value].slices)
+        )
+        # A link may have moved since then.
+        old = [v for v, share in shares.items() if v.is_repeat and share.slices is not share.resolved_slices]
+        self._fetch_on_host(
+            (each for v in old for each in firsts[v]), lambda t: FromFiles(shares[t.value].resolved_slices)
+        )
         self._spread(firsts)
         for wave in self._waves(others):
             self._fetch_on_host(wave, lambda _: FromCache())
@@ -219,12 +230,17 @@ class _Push:
 
     def _named(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> list[Value]:
         """Names the values that could come from anywhere but the controller, and joins equal ones."""
-        plain, to_name = list[Value](), list[Value]()
+        plain, named = list[Value](), list[Value]()
         cost_bytes = 0 if self._pusher.is_far else _SHARING_COST_BYTES
         for serialized, ranks in values:
             shared = keep or serialized.size_bytes * (len(ranks) - 1) > cost_bytes
-            value = Value(serialized, list(ranks), Shard(transfer, serialized.size_bytes, "", shared, keep))
-            (to_name if shared or isinstance(serialized, CheckpointShare) else plain).append(value)
+            value = Value(
+                serialized, list(ranks), Shard(transfer, serialized.size_bytes, "", shared, keep, keep)
+            )
+            (named if shared or isinstance(serialized, CheckpointShare) else plain).append(value)
+            if isinstance(serialized, CheckpointShare) and serialized.name:
+                value.digests, value.is_repeat = serialized.digests, True
+        to_name = [value for value in named if not value.is_repeat]
         size_bytes = sum(value.shard.size_bytes for value in to_name)
         most = _COPYING_HASHERS if any(value.serialized.lazy for value in to_name) else _HASHERS
         threads = min(usable_cores(), most, math.isqrt(size_bytes >> 22) or 1)
@@ -233,11 +249,13 @@ class _Push:
             lambda jobs: self._jobs.run(Batch(jobs, threads, most_threads=self._cores)),
             self._read,
         )
-        by_name: dict[str, Value] = {}
         for value, each in zip(to_name, digests, strict=True):
-            value.digests, value.shard.name = each, name_of(each)
-            if isinstance(value.serialized, CheckpointShare) and value.serialized.on_named:
-                value.serialized.on_named(value.shard.name, value.shard.size_bytes)
+            value.digests = each
+            if isinstance(value.serialized, CheckpointShare):
+                value.serialized.take_name(each)
+        by_name: dict[str, Value] = {}
+        for value in named:
+            value.shard.name = name_of(value.digests)
             if (first := by_name.setdefault(value.shard.name, value)) is not value:
                 first.ranks += value.ranks
                 first.shard.shared = True
@@ -287,10 +305,22 @@ class _Push:
         self._carry_out(Round.direct(itertools.chain(*firsts.values())))
 
     def _search(self, values: list[Value]) -> dict[str, list[Holder]]:
-        if (size_bytes := sum(value.shard.size_bytes for value in values)) < _SEARCH_BYTES:
+        size_bytes = sum(value.shard.size_bytes for value in values)
+        if size_bytes < _SEARCH_BYTES and not any(value.is_repeat for value in values):
             return {}
-        wanted, run = [value.shard.name for value in values], partial(self._jobs.run_all, _SEARCHERS)
-        return self._pusher.holders.find(wanted, size_bytes, self._jobs.check, run)
+        wanted, run = {value.shard.name: value for value in values}, partial(self._jobs.run_all, _SEARCHERS)
+        is_at_hand = cache(lambda name: wanted[name].is_repeat and self._can_send(wanted[name], 0))
+        return self._pusher.holders.find([*wanted], size_bytes, self._jobs.check, run, is_at_hand)
+
+    def _can_send(self, value: Value, chunk: int) -> bool:
+        """The files of a share that an earlier push named may have gone, changed or stalled since."""
+        if not value.is_repeat:
+            return True
+        read = partial(value.serialized.pieces, *chunk_bounds(value.shard.size_bytes, chunk))
+        with contextlib.suppress(OSError, ValueError, ResourceExhausted):
+            watch = deadline(_FILE_PATIENCE_S, "reading a file", self._jobs.check)
+            return digest_of(self._pusher.file_reads.run(watch, read)) == value.digests[chunk]
+        return False
 
     def _carry_out_and_review(self, plan: Round) -> list[Value]:
         """Returns the values whose holders ran out of time. Those that were slow are not asked again.
@@ -322,14 +352,20 @@ class _Push:
                     min(streams[each] * len(plan.reads[each]), len(each.missing)) for each in behind
                 )
                 self._own_rate = self._own_rate or self._time_sending(behind[:1], behind[0].missing)
-                if 2 * len(readers) * (arrived + cut_short) / took_s < self._own_rate:
+                is_slow = 2 * len(readers) * (arrived + cut_short) / took_s < self._own_rate
+                if is_slow and self._can_send(value, 0):
                     value.failed_hosts.update(*(plan.reads[each] for each in behind))
-        plan.drop_slow_holders(rates, self._own_rate)
+        for value in routes.slow_values(rates, self._own_rate):
+            if self._can_send(value, 0):
+                value.failed_hosts |= plan.holders_of(value)
         return list(plan.readers())
 
     def _time_sending(self, targets: list[Target], chunks: set[int]) -> float:
         """Sends a few of the chunks, and returns how many that makes in a second."""
-        few, began = set(sorted(chunks)[:_TRIAL_CHUNKS]), time.monotonic()
+        few = set(sorted(chunks)[:_TRIAL_CHUNKS])
+        if not all(self._can_send(targets[0].value, chunk) for chunk in few):
+            return 0
+        began = time.monotonic()
         self._carry_out(Round([Send(targets, few)]))
         return len(few) / (time.monotonic() - began)
 
@@ -437,8 +473,3 @@ class _Push:
     def _report(self) -> None:
         if self._progress:
             self._progress(sum(target.arrived_bytes for target in self._targets), self._total_bytes)
-
-
-def _from_files(target: Target) -> FromFiles:
-    assert isinstance(target.value.serialized, CheckpointShare)
-    return FromFiles(target.value.serialized.slices)

@@ -36,6 +36,8 @@ class Value:
     """Those that are not to be asked for it again."""
     interrupted_hosts: set[str] = field(default_factory=set)
     """Those that were supplying it when a review stopped the last round."""
+    is_repeat: bool = False
+    """An earlier push named it, so the controller may no longer be able to send it."""
 
 
 class Target:
@@ -128,12 +130,6 @@ class Round:
         sent = {send.targets[0].value for send in self.sends}
         return {value: targets for value, targets in self.readers().items() if value not in sent}
 
-    def drop_slow_holders(self, rates: dict[Value, float], own_rate: float) -> None:
-        """Of the values that the controller could send twice as fast, although they would share its link."""
-        for count, value in enumerate(sorted(rates, key=rates.__getitem__), 1):
-            if 2 * count * rates[value] < own_rate:
-                value.failed_hosts |= self.holders_of(value)
-
     def holders_of(self, value: Value) -> set[str]:
         """Its sources that are not reading it themselves."""
         readers = [target for target in self.reads if target.value is value]
@@ -148,6 +144,12 @@ class Round:
             for target, sources in self.reads.items()
             for crowd in [max(len(sources), *map(readers.__getitem__, sources))]
         }
+
+
+def slow_values(rates: dict[Value, float], own_rate: float) -> list[Value]:
+    """Those that the controller could send twice as fast as holders, although they would share its link."""
+    in_order = enumerate(sorted(rates, key=rates.__getitem__), 1)
+    return [value for count, value in in_order if 2 * count * rates[value] < own_rate]
 
 
 def unseen(targets: Iterable[Target]) -> set[int]:

@@ -1,7 +1,7 @@
 """Hashes shards, chunk by chunk.
 
-A checkpoint is read at every load. Nothing in a file's status proves that its bytes are the same as before,
-and a stale digest would have hosts serve old weights from their caches.
+Only a pin remembers digests. Nothing in a file's status proves that its bytes are the same as before, and
+any other load that used a stale digest would have hosts serve old weights from their caches.
 """
 
 from __future__ import annotations
@@ -27,34 +27,51 @@ Read = Callable[[Serialized, Callable[[], None]], None]
 
 
 class CheckpointShare(Serialized):
-    """A worker's slices of a checkpoint. A host that has the same files can make the same bytes."""
+    """A worker's slices of a checkpoint. A host that has the same files can make the same bytes.
+
+    Once it has a name, any number of pushes may use it at once, and none need read its files.
+    """
 
     def __init__(
-        self,
-        slices: dict[str, TensorSlice],
-        versions: Mapping[str, FileVersion],
-        links: Mapping[str, str],
-        on_named: Callable[[str, int], None] | None,
+        self, slices: dict[str, TensorSlice], versions: Mapping[str, FileVersion], links: Mapping[str, str]
     ) -> None:
-        """`links` has other paths of files, for hosts. `on_named` gets the name and size, and may raise."""
+        """`links` has other paths of files, for hosts."""
         super().__init__(lazy_arrays(slices, versions), canonical=True)
-        self.on_named, self.slices = on_named, slices
-        if links:
+        self.slices = self.resolved_slices = slices
+        self.digests, self.name, self._whole = list[bytes](), "", b""
+        self.on_named: Callable[[], None] | None = None
+        """It may raise."""
+        if any(real != link for real, link in links.items()):
             self.slices = {
                 name: replace(part, encoded_path=os.fsencode(links.get(part.path, part.path)))
                 for name, part in slices.items()
             }
 
-    def report_name(self, read: Callable[[int, int], memoryview]) -> None:
+    def take_name(self, digests: list[bytes]) -> None:
+        """Raises `ValueError` if it has another, or as `on_named` does."""
+        if self.name and digests != self.digests:
+            raise ValueError("a checkpoint changed while it was being read")
+        self.digests, self.name = digests, name_of(digests)
+        on_named, self.on_named = self.on_named, None
+        if on_named:
+            on_named()
+
+    def hash_here(self, read: Callable[[int, int], memoryview]) -> None:
         """For a share that is not pushed. `read` gives a range of its bytes."""
-        if self.on_named:
-            bounds = (chunk_bounds(self.size_bytes, index) for index in range(chunk_count(self.size_bytes)))
-            self.on_named(name_of([digest_of([read(*each)]) for each in bounds]), self.size_bytes)
+        bounds = (chunk_bounds(self.size_bytes, index) for index in range(chunk_count(self.size_bytes)))
+        self.take_name([digest_of([read(*each)]) for each in bounds])
 
     def whole(self) -> bytes:
-        whole = super().whole()
-        self.report_name(lambda start, stop: memoryview(whole)[start:stop])
-        return whole
+        """For one that travels in its command. No host keeps that, so this does."""
+        if not self._whole:
+            whole = super().whole()
+            if self.name or self.on_named:
+                self.hash_here(lambda start, stop: memoryview(whole)[start:stop])
+            self._whole = whole
+        return self._whole
+
+    def pieces(self, start: int, stop: int) -> list[Any]:
+        return [memoryview(self._whole)[start:stop]] if self._whole else super().pieces(start, stop)
 
 
 def digests_of(values: Sequence[Serialized], run: Run, read: Read) -> list[list[bytes]]:
