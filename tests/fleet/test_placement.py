@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from oarlock._controller.placement import host_selection
+from oarlock._controller.placement import host_selection, ranking
 from oarlock._controller.placement.host_list import HostList, read_hosts
 from oarlock._controller.placement.placement import FleetPlacement
 from oarlock._protocol.agent import LAPSE_S
@@ -106,7 +106,7 @@ def test_ranks_follow_the_list_and_slots_are_free_as_soon_as_close_returns(pair)
     ],
 )
 def test_a_session_takes_the_fewest_hosts_and_the_tightest_fit(rooms, slots, shares):
-    assert host_selection.fewest_hosts(rooms, slots) == shares
+    assert ranking.fewest_hosts(rooms, slots) == shares
 
 
 @pytest.mark.parametrize("delay_s", [0, 0.7])

@@ -24,8 +24,19 @@ class Agents(contextlib.ExitStack):
         super().__init__()
         self.processes, self.pages = {}, {}
 
-    def start(self, *addresses, python=sys.executable, log=None, **environment):
-        command = [python, "-m", "oarlock", "agent", "--slots", "1", "--http", "127.0.0.1:0", "--listen"]
+    def start(self, *addresses, python=sys.executable, log=None, arguments=(), **environment):
+        command = [
+            python,
+            "-m",
+            "oarlock",
+            "agent",
+            "--slots",
+            "1",
+            *arguments,
+            "--http",
+            "127.0.0.1:0",
+            "--listen",
+        ]
         options = dict(stdout=subprocess.PIPE, stderr=log, text=True, env=os.environ | environment)
         started, hosts = (
             [self.enter_context(subprocess.Popen([*command, at], **options)) for at in addresses],
@@ -48,6 +59,12 @@ class Agents(contextlib.ExitStack):
 
 def held(host, route="status"):
     return Connector(host, load_secret()).query(handshake.Hello(route), HOST_STATUS, PATIENCE_S).saved
+
+
+def has_confirmed(host, saved):
+    """`held` also counts a copy that is still being made."""
+    hello = handshake.Hello("status", body=saved._terms.id.encode())
+    return bool(Connector(host, load_secret()).query(hello, HOST_STATUS, PATIENCE_S).saved.listed)
 
 
 def await_values(hosts, counts):

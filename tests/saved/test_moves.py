@@ -36,7 +36,7 @@ class Leaver:
 
     def ask(self, host, secret, request, on_answer):
         self.asked.append((request.terms.id if isinstance(request, Keep) else request.id, request, on_answer))
-        return SimpleNamespace(address="b:1", identity="b", watchers=set())
+        return SimpleNamespace(address="b:1", identity="b", domain="", watchers=set())
 
     def wait(self, seconds):
         self.now_s += seconds

@@ -71,7 +71,7 @@ def test_the_last_room_goes_to_a_last_copy_and_a_second_copy_holds_up_no_stop(ag
 
 
 def test_a_part_can_move_to_the_first_host_of_any_other_part(agents, monkeypatch):
-    monkeypatch.setattr("oarlock._controller.saved.placing._SPARES", 2)
+    monkeypatch.setattr("oarlock._controller.saved.fleet._SPARES", 2)
     hosts = agents.add(2, OARLOCK_SAVE_MIB="1") + agents.add(1)
     with oarlock.Session(3, hosts=hosts) as session:
         saved = save(session, 1, HALF, copies=1)

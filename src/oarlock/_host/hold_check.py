@@ -1,6 +1,7 @@
 """One look at one hold: its holders hear of its claims, and say what they have. It does no I/O.
 
 The first of them by identity then makes any copy that is missing, and the others try in turn if it does not.
+It also adds one if the copies have had to share a domain, and another domain can now take it.
 Only a host that is leaving ever gives up a live copy, and only on the word of others that they have theirs,
 and all its claims.
 """
@@ -17,9 +18,10 @@ from typing import TypeAlias
 from oarlock._host.holds import SLACK_S, Hold, Holds
 from oarlock._io.callers import Caller
 from oarlock._io.handshake import own_identity
-from oarlock._protocol.holds import Held, Keep, Share
+from oarlock._protocol.domains import Site, distance, shares_domain
+from oarlock._protocol.holds import Held, Keep, Renew, Share
 
-Round: TypeAlias = list[tuple[str, Keep | Share]]
+Round: TypeAlias = list[tuple[str, Keep | Share | Renew]]
 _Rounds: TypeAlias = Generator[Round, list[tuple[Caller, Held]], None]
 GRACE_S = 3.0
 """How long a lost host is waited for. An agent restarts sooner, and restores have the links meanwhile."""
@@ -47,8 +49,13 @@ class Check:
         down: Mapping[str, tuple[float, str]],
         stalled: dict[str, float],
         aim: Aim = Aim.SPREAD,
+        domains: Mapping[str, str] | None = None,
     ) -> None:
-        """`stalled` has the time at which each host was last slow to fail a copy, and is added to."""
+        """`stalled` has the time at which each host was last slow to fail a copy, and is added to.
+
+        `domains` has those that hosts have given, as they answer. This host's has the key "".
+        """
+        self._domains = {} if domains is None else domains
         self._holds, self.hold, self._down, self.departure = holds, hold, down, holds.departure
         self._stalled, self._aim = stalled, aim
         self._holders: dict[str, dict[str, str]] = {name: {} for name in hold.held().names}
@@ -60,6 +67,8 @@ class Check:
         self._refusals: dict[str, str] = {}
         self._failures: dict[str, str] = {}
         self.problem, self.has_copied, self.is_at_risk = "", False, False
+        self.is_crowded = False
+        """Whether it has its copies, but in fewer domains than it might."""
         self.rounds = self._plan()
 
     @property
@@ -70,15 +79,18 @@ class Check:
     def _plan(self) -> _Rounds:
         hold = self.hold
         yield from self._share(hold.peers)
-        if self._lacking():
+        if self._lacking() or self._crowded():
             yield from self._share(self._named - self._answered - {hold.address})
-        if self._lacking() and (self.departure or not any(map(self._is_in_grace, hold.peers))):
+        is_needy = self._lacking() or self._crowded()
+        if is_needy and (self.departure or not any(map(self._is_in_grace, hold.peers))):
             yield from self._copy()
         if self._needless() or (self.has_copied and not hold.claims):
             yield from self._have_the_last_word()
         if self._lacking():
             reasons = itertools.islice((self._failures | self._refusals).items(), 4)
             self.problem = "; ".join(map(": ".join, reasons)) or "its save knows of no further host"
+        elif self._crowded():
+            self.is_crowded = True
         else:
             hold.turn_s = math.inf
         self._holds.give_up(hold, self._needless())
@@ -112,6 +124,34 @@ class Check:
             for name in self._here()
             if len({own_identity(), *self._holders[name].values()} - uncounted) < self.hold.terms.copies
         ]
+
+    def _site(self, host: str) -> Site:
+        listed, given = self.hold.sites.get(host, Site()), "" if host == self.hold.address else host
+        return Site(listed.domain or self._domains.get(given, ""), listed.position)
+
+    def _is_unknown(self, host: str) -> bool:
+        """Whether its domain matters, and has yet to be asked for."""
+        is_known = self._site(host).domain or host in self._domains or host in self._failures
+        return not is_known and bool(self._site(self.hold.address).domain)
+
+    def _staying_sites(self, name: str) -> list[Site]:
+        holders = {own_identity(): self.hold.address} | {who: at for at, who in self._holders[name].items()}
+        return [self._site(host) for who, host in holders.items() if who not in self._leaving]
+
+    def _crowded(self) -> list[str]:
+        """The parts that are in too few domains, while a host that they may go to could be in another."""
+        if self.departure or not self._site(self.hold.address).domain:
+            return []
+
+        def is_crowded(name: str) -> bool:
+            sites = self._staying_sites(name)
+            domains = {each.domain or at for at, each in enumerate(sites)}
+            return len(domains) < self.hold.terms.copies and not all(
+                host in self._holders[name] or shares_domain(self._site(host), sites)
+                for host in self._hosts()
+            )
+
+        return [*filter(is_crowded, self._here())]
 
     def _is_safe(self, name: str) -> bool:
         """Whether a host that is not stopping has it. Two that are must not count on each other."""
@@ -167,18 +207,35 @@ class Check:
     def _keep(self, name: str) -> Keep:
         is_last_resort = self._holds.is_closing and not self._is_safe(name)
         hold, next_parts = self.hold, [each for each in self.hold.next_parts if each.after == name]
-        return Keep(hold.terms, [hold.parts[name].part], hold.address, is_last_resort, next_parts)
+        return Keep(hold.terms, [hold.parts[name].part], hold.address, is_last_resort, next_parts, hold.sites)
 
-    def _targets(self) -> Iterable[str]:
+    def _hosts(self) -> list[str]:
         """Holders that leave together share the order of spares, or each would add copies of its own."""
         peers, spares = sorted(self.hold.peers), self.hold.terms.spares
         hosts = dict.fromkeys([*spares, *peers] if self.departure else [*peers, *spares])
-        hosts.pop(self.hold.address, None)
-        for host in self._reachable(sorted(hosts, key=lambda host: self._has_stalled(host, _AVOID_S))):
+        return [host for host in hosts if host != self.hold.address]
+
+    def _target(self, name: str, tried: set[tuple[str, str]]) -> str:
+        """The best host for a copy of that part, if any is left."""
+        sites, is_lacking, peers = self._staying_sites(name), name in self._lacking(), self.hold.peers
+
+        def drawbacks(host: str) -> tuple[float, ...]:
+            site, is_new = self._site(host), not self.departure and host not in peers
+            return (
+                self._has_stalled(host, _AVOID_S),
+                shares_domain(site, sites),
+                is_new,
+                -distance(site, sites),
+            )
+
+        for host in self._reachable(sorted(self._hosts(), key=drawbacks)):
+            if host in self._holders[name] or (name, host) in tried:
+                continue
             if self._has_stalled(host, _SKIP_S):
-                self._failures[host] = "it has just failed to copy another part"
-            else:
-                yield host
+                self._failures.setdefault(host, "it has just failed to copy another part")
+            elif is_lacking or not shares_domain(self._site(host), sites):
+                return host
+        return ""
 
     def _has_stalled(self, host: str, within_s: float) -> bool:
         return self._stalled.get(host, -math.inf) > time.monotonic() - within_s
@@ -186,18 +243,24 @@ class Check:
     def _wanted(self, has_turn: bool) -> list[str]:
         if self._aim is Aim.RESCUE:
             return [name for name in self._lacking() if not self._is_safe(name)]
-        return [name for name in self._lacking() if self.departure or has_turn or self._is_first(name)]
+        needy = dict.fromkeys([*self._lacking(), *self._crowded()])
+        return [name for name in needy if self.departure or has_turn or self._is_first(name)]
 
     def _copy(self) -> _Rounds:
         hold = self.hold
         has_turn = hold.turn_s <= time.monotonic()  # The first may be cut off from the hosts that have room.
         hold.turn_s = min(math.inf if has_turn else hold.turn_s, time.monotonic() + _TURN_S)
-        for host in self._targets():
-            if not (names := self._wanted(has_turn)):
-                return
-            requests: Round = [(host, self._keep(name)) for name in names if host not in self._holders[name]]
-            if not requests:
+        tried = set[tuple[str, str]]()
+        while targets := {
+            name: host for name in self._wanted(has_turn) if (host := self._target(name, tried))
+        }:
+            names = [name for name, host in targets.items() if host == next(iter(targets.values()))]
+            if self._is_unknown(host := targets[names[0]]):
+                if problem := (yield [(host, Renew(""))])[0][1].problem:
+                    self._failures[host] = problem
                 continue
+            tried.update((name, host) for name in names)
+            requests: Round = [(host, self._keep(name)) for name in names]
             began_s = time.monotonic()
             answers = yield requests
             for _, held in answers:

@@ -26,12 +26,17 @@ _AT_ONCE, _RETRIES_AT_ONCE = 32, 128
 
 
 class Repairs:
-    def __init__(self, loop: Loop, callers: Callers[Held], secret: bytes, holds: Holds) -> None:
+    def __init__(
+        self, loop: Loop, callers: Callers[Held], secret: bytes, holds: Holds, domain: str = ""
+    ) -> None:
         self._loop, self._callers, self._secret, self._holds = loop, callers, secret, holds
         self._watched: set[str] = set()
         self._down: dict[str, tuple[float, str]] = {}
         """Since when each host has been out of reach, and why."""
         self._stalled: dict[str, float] = {}
+        self._domains = {"": domain}
+        self._crowded = OrderedDict[str, Hold]()
+        """Those that could be in more domains. Some may have gone."""
         self._take_signposts: set[str] = set()
         self._aim = Aim.SPREAD
         self._at_risk = OrderedDict[str, Hold]()
@@ -116,12 +121,12 @@ class Repairs:
         self._failed &= holds.short.keys()
         for save in self._at_risk.keys() - holds.by_id.keys() if self._at_risk else ():
             del self._at_risk[save]
-        needy = self._at_risk if self._aim is Aim.RESCUE else holds.short
-        for save in list(itertools.islice(needy, None if self._has_mended else _RETRIES_AT_ONCE)):
-            needy.move_to_end(save)
-            self._due[save] = needy[save]
+        for needy in [self._at_risk] if self._aim is Aim.RESCUE else [holds.short, self._crowded]:
+            for save in list(itertools.islice(needy, None if self._has_mended else _RETRIES_AT_ONCE)):
+                needy.move_to_end(save)
+                self._due[save] = needy[save]
         self._has_mended = False
-        if not (holds.short or self._due or self._running):
+        if not (holds.short or self._crowded or self._due or self._running):
             self._down = {host: each for host, each in self._down.items() if host in holds.by_peer}
         for host in {*holds.by_peer, *self._down} - self._watched:
             self._watch(host)
@@ -166,7 +171,7 @@ class Repairs:
                 if self._further_hosts:
                     self._holds.allow(hold, self._further_hosts)
                 self._running[save] = time.monotonic()
-                check = Check(self._holds, hold, self._down, self._stalled, self._aim)
+                check = Check(self._holds, hold, self._down, self._stalled, self._aim, self._domains)
                 self._advance(check, check.rounds.__next__)
         if self._due and not self._running:
             self._loop.after(0, self._start)
@@ -181,6 +186,10 @@ class Repairs:
         def hear(index: int, answer: Held | OarlockError) -> None:
             if isinstance(answer, OarlockError):
                 self._note_down(requests[index][0], answer)
+            else:
+                self._domains |= dict.fromkeys(
+                    [requests[index][0], callers[index].address], callers[index].domain
+                )
             answers[index] = answer if isinstance(answer, Held) else Held(problem=str(answer))
             if len(answers) == len(requests):
                 whole = [(caller, answers[at]) for at, caller in enumerate(callers)]
@@ -195,6 +204,9 @@ class Repairs:
     def _end(self, check: Check) -> None:
         holds, save = self._holds, check.hold.terms.id
         del self._running[save]
+        self._crowded.pop(save, None)
+        if check.is_crowded:
+            self._crowded[save] = check.hold
         if check.has_copied:
             self._has_mended, self._stuck_since_s = True, math.inf
         if holds.by_id.get(save) is check.hold:

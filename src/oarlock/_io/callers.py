@@ -240,6 +240,7 @@ class Caller:
         """If so, pings get no echo. A process that dies with bytes unread resets its connection."""
         self.identity = self.address = self.own_ip = self._far_ip = ""
         """Once it has answered: which process that was, its numeric address, and this end's."""
+        self.domain = ""
 
     def ask(self, request: object, on_answer: Callable[[Any], object]) -> None:
         self._open[number := next(self._numbers)], self._idle_s = on_answer, 0
@@ -250,7 +251,7 @@ class Caller:
     def begin(self, dialled: str, outcome: tuple[ByteStream, Answer] | OarlockError) -> None:
         if isinstance(outcome, OarlockError):
             return self._end(outcome)
-        stream, self.identity = outcome[0], outcome[1].listener
+        stream, self.identity, self.domain = outcome[0], outcome[1].listener, outcome[1].domain
         self._connection = Connection(self._loop, Channel(stream), self._hear, self._end)
         self._watchdog = Watchdog(self._loop, self._end, SILENCE_S)
         try:

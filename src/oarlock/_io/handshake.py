@@ -90,6 +90,8 @@ class Answer(msgspec.Struct):
     exhausted: str = ""
     passed_on: bool = False
     """Another process will own the connection."""
+    domain: str = ""
+    """An agent's, if it was given one."""
 
 
 class PeerExhausted(ResourceExhausted):

@@ -36,6 +36,8 @@ def translate(message: Request | Held, own_ip: str, far_ip: str) -> None:
     meant = functools.partial(on_machine, far_ip)
     if isinstance(message, Confirm | Share):
         message.places = {name: [*map(meant, hosts)] for name, hosts in message.places.items()}
+    if isinstance(message, Confirm | Keep):
+        message.sites = {meant(host): site for host, site in message.sites.items()}
     match message:
         case Keep():
             message.source, message.terms.spares = meant(message.source), [*map(meant, message.terms.spares)]

@@ -19,6 +19,7 @@ from oarlock._io.handshake import announce, listen, split_address
 from oarlock._io.secret import load_secret
 from oarlock._os.reserves import raise_descriptor_limit
 from oarlock._protocol.agent import DEFAULT_PORT
+from oarlock._protocol.domains import checked_domain
 from oarlock._store.server import serve
 from oarlock._version import VERSION
 from oarlock.bench.fleet import fleet
@@ -64,14 +65,16 @@ def agent(
     http: Annotated[
         str | None, typer.Option(help="Serve /metrics, /healthz and /readyz here, as host:port.")
     ] = None,
+    domain: Annotated[str, typer.Option(help="Names the hosts that fail together, such as a rack.")] = "",
 ) -> None:
     """Offers this host to controllers that have the secret."""
+    domain = domain and checked_domain(domain)
     listener = _listen(address)
     listener.set_inheritable(True)
     http_fd = _listen(http).detach() if http else -1
     if http:
         os.set_inheritable(http_fd, True)
-    command, environment = agent_command(listener, slots or 0, slots or 0, http_fd=http_fd)
+    command, environment = agent_command(listener, slots or 0, slots or 0, http_fd=http_fd, domain=domain)
     quotas_mib = {"OARLOCK_KEEP_MIB": keep_mib, "OARLOCK_SAVE_MIB": save_mib}
     environment |= {name: str(mib) for name, mib in quotas_mib.items() if mib is not None}
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # Until the new program has its handler.

@@ -47,6 +47,7 @@ class HostRow(msgspec.Struct):
     kept_bytes: int = 0
     version: str = ""
     saved: SavedStatus = msgspec.field(default_factory=SavedStatus)
+    domain: str = ""
 
 
 class SessionRow(msgspec.Struct):
@@ -106,7 +107,9 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
             continue
         state = "unhealthy" if status.problem else "draining" if status.draining else "up"
         counts = status.slots, status.leased, status.free, status.kept_bytes
-        rows.append(HostRow(host, state, status.problem, *counts, status.version, status.saved))
+        rows.append(
+            HostRow(host, state, status.problem, *counts, status.version, status.saved, status.domain)
+        )
         endings += status.endings
         for reservation in status.leases:
             new = SessionRow(

@@ -33,6 +33,8 @@ _T = TypeVar("_T")
 _EXIT_S = 2.0
 last_agents: dict[str, str] = {}
 """Which agent last answered to each name."""
+last_domains: dict[str, str] = {}
+"""The domain that it gave."""
 
 
 class Connector:
@@ -65,6 +67,7 @@ class Connector:
         """Blocks until the agent has admitted the stream. Raises `ChannelError` or `Refused`."""
         stream, answer = dial(self._target, self.secret, hello, watch)
         self.agent = last_agents[self.host] = answer.listener
+        last_domains[self.host] = answer.domain
         return close_in_children(stream)
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:
@@ -109,7 +112,13 @@ def local_secret() -> bytes:
 
 
 def agent_command(
-    listener: socket.socket, slots: int, sharers: int, *, owner_fd: int = -1, http_fd: int = -1
+    listener: socket.socket,
+    slots: int,
+    sharers: int,
+    *,
+    owner_fd: int = -1,
+    http_fd: int = -1,
+    domain: str = "",
 ) -> tuple[list[str], dict[str, str]]:
     """The arguments and environment of an agent whose machine will run up to `sharers` workers.
 
@@ -128,7 +137,7 @@ def agent_command(
     start = "import gc, sys; gc.disable(); sys.path.append(sys.argv.pop(1)); "
     start += "from oarlock._host.agent import main; gc.enable(); main()"
     numbers = map(str, (listener.fileno(), slots, owner_fd, http_fd))
-    return [sys.executable, "-P", "-c", start, package, *numbers], environment
+    return [sys.executable, "-P", "-c", start, package, *numbers, domain], environment
 
 
 class LocalAgent:

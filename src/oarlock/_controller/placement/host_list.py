@@ -16,6 +16,7 @@ from typing import TypeAlias
 from oarlock._io.addresses import join_address, normal_host, split_address
 from oarlock._os.limits import exhaustion
 from oarlock._protocol.agent import DEFAULT_PORT
+from oarlock._protocol.domains import checked_domain
 
 Hosts: TypeAlias = Iterable[str] | str | os.PathLike[str]
 """Addresses, or the path of a hosts file."""
@@ -25,9 +26,16 @@ _ADDRESS = re.compile(r"(?:tcp://)?(?:\[(?P<ip>[^\]]+)\]|(?P<name>\w[\w.-]*))(?:
 _ENTRY = re.compile(r"(?:[\w.-]+@)?([^\s,]+)((?:\s+[\w-]+\s*=\s*[^\s,]*)*)")
 """Open MPI's `user@host name=value ...`. The user is for ssh."""
 _SLOTS = re.compile(r"\s+(?:max[-_])?slots\s*=\s*([0-9]+)(?!\S)")
+_DOMAIN = re.compile(r"\s+domain\s*=\s*(\S*)")
 
 
-class CappedHost(str):
+class ListedHost(str):
+    """An address, with what its entry in a file says."""
+
+    domain = ""
+
+
+class CappedHost(ListedHost):
     """The address of a host on which one session may have at most `slots` workers."""
 
     slots: int
@@ -55,11 +63,16 @@ def _parse_entry(text: str, options: str) -> str:
             f"{text!r} looks like MPI's host:slots. Write {name} slots={port}, "
             f"or tcp://{host} if the agent does listen on port {port}"
         )
-    if unknown := _SLOTS.sub("", options).strip():
-        raise ValueError(f"{unknown[:100]!r} is not of the form slots=N or max_slots=N")
-    if options:
+    if unknown := _DOMAIN.sub("", _SLOTS.sub("", options)).strip():
+        raise ValueError(f"{unknown[:100]!r} is not of the form slots=N, max_slots=N or domain=NAME")
+    if len(domains := {*map(checked_domain, _DOMAIN.findall(options))}) > 1:
+        raise ValueError(f"{text!r} has {len(domains)} domains: keep one")
+    if caps := _SLOTS.findall(options):
         host = CappedHost(host)
-        host.slots = min(map(int, _SLOTS.findall(options)))
+        host.slots = min(map(int, caps))
+    if domains:
+        host = host if isinstance(host, ListedHost) else ListedHost(host)
+        host.domain = domains.pop()
     return host
 
 
@@ -78,8 +91,10 @@ def _distinct(hosts: list[str], source: str) -> list[str]:
         raise ValueError(f"{source} names no host")
     first: dict[str, str] = {}
     for host in hosts:
-        if getattr(first.setdefault(host, host), "slots", None) != getattr(host, "slots", None):
-            raise ValueError(f"{source} names {host} twice with different slots: keep one")
+        if (earlier := first.setdefault(host, host)) is not host:
+            for option, plural in ("slots", "slots"), ("domain", "domains"):
+                if getattr(earlier, option, "") != getattr(host, option, ""):
+                    raise ValueError(f"{source} names {host} twice with different {plural}: keep one")
     return list(first)
 
 
@@ -88,7 +103,7 @@ def read_hosts(hosts: Hosts) -> list[str]:
     if not isinstance(hosts, Iterable | os.PathLike):
         raise TypeError(f"hosts must be addresses or a file, not {hosts!r}: local_fleet simulates hosts")
     if not isinstance(hosts, str | os.PathLike):
-        parsed = [host if isinstance(host, CappedHost) else parse_host(host) for host in hosts]
+        parsed = [host if isinstance(host, ListedHost) else parse_host(host) for host in hosts]
         return _distinct(parsed, "the host list")
     source = f"the hosts file {os.fspath(hosts)!r}"
     try:

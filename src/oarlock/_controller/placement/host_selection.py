@@ -15,16 +15,18 @@ import random
 import socket
 import sys
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import chain
+from itertools import chain, islice
 
 from oarlock._controller.placement.connectors import last_agents
 from oarlock._controller.placement.fleet_view import MOST_DIALS, Failure
 from oarlock._controller.placement.hints import Hints
+from oarlock._controller.placement.host_domains import HostDomains
 from oarlock._controller.placement.host_list import CappedHost
 from oarlock._controller.placement.host_order import FIRST_BATCH, HostOrder
 from oarlock._controller.placement.host_probe import HostProbe
+from oarlock._controller.placement.ranking import Candidate, Doubts, Plan, Ranking
 from oarlock._controller.placement.reservation import ANSWER_S, Reservation, ask_all, await_room
 from oarlock._controller.placement.suspects import blame_of
 from oarlock._controller.placement.waiting_line import Place, Urgency
@@ -57,22 +59,6 @@ _MAX_PROBLEMS_SHOWN = 8
 _random = random.SystemRandom()  # Forked or seeded controllers must not all choose alike.
 
 
-def fewest_hosts(rooms: dict[str, int], slots: int) -> dict[str, int]:
-    """Shares `slots` among as few hosts as can hold them, or returns nothing. Earlier hosts win ties.
-
-    The last share goes where it fits most tightly, which keeps whole hosts free for others.
-    """
-    shares: dict[str, int] = {}
-    largest_first = sorted(rooms, key=lambda host: -rooms[host])
-    for at, host in enumerate(largest_first):
-        if rooms[host] >= slots:
-            fitting = (each for each in largest_first[at:] if rooms[each] >= slots)
-            return shares | {min(fitting, key=rooms.__getitem__): slots}
-        shares[host] = rooms[host]
-        slots -= rooms[host]
-    return {}
-
-
 class SlotSearch:
     """One search for `slots`. With `replacing` they must be on one host, and that host is the best.
 
@@ -80,8 +66,8 @@ class SlotSearch:
     more to blame is used. Slots that are held on a draining host come last of all.
     `beside` are the session's other reservations, which count against a host's cap.
     The agents in `left_out` are not used under any other name either, nor are the machines in `starved`.
-    Of hosts that are otherwise alike, those with the fewest related sessions come first: sessions of this
-    `name`, or those that `shared` counts.
+    `ranking.py` chooses among the rest. Related sessions are those of this `name`, and those that `shared`
+    counts by host and `shared_domains` by domain. `workers` is the size of the whole session.
     """
 
     def __init__(
@@ -97,6 +83,8 @@ class SlotSearch:
         shared: Mapping[str, int] | None = None,
         place: Place | None = None,
         starved: Collection[int] = (),
+        shared_domains: Mapping[str, int] | None = None,
+        workers: int = 0,
     ) -> None:
         self._hosts = {host: at for at, host in enumerate(hosts)}
         self._caps: dict[str, int] = {host: host.slots for host in hosts if isinstance(host, CappedHost)}
@@ -107,6 +95,10 @@ class SlotSearch:
             shared or {},
             list(beside),
         )
+        self._domains, self._shared_domains = HostDomains(hosts), shared_domains or {}
+        self._homes = {self._domains.of(each.connector.host) for each in self._beside} - {""}
+        self._unplaced = workers - sum(each.slots for each in self._beside)
+        self._has_waited_for_domains = False
         self._left_out = {last_agents.get(host) for host in left_out}
         self._place, self._view, self._chance = (
             place or Place(),
@@ -288,12 +280,8 @@ class SlotSearch:
         """Of full hosts it keeps the latest, since the sessions on any one may never end."""
         offers, rooms, lacking, spare = self._probe.offers, self._rooms(), self._slots, _SPARE_OFFERS
         is_recovery = self._place.urgency is Urgency.RECOVERY
-
-        def drawbacks(host: str) -> tuple[object, ...]:
-            room = rooms.get(host, 0)
-            return room < self._least_share, self._doubts(host), -room
-
-        for host in sorted(reversed(offers), key=drawbacks):
+        too_full = sorted(reversed(offers), key=lambda host: (self._doubts(host), -rooms.get(host, 0)))
+        for host in dict.fromkeys([*self._ranking(reversed(offers)).best_first(), *too_full]):
             offer, room = offers[host], rooms.get(host, 0)
             may_free = offer.open and not (offer.draining or offer.problem)
             if room and lacking > 0:
@@ -342,7 +330,9 @@ class SlotSearch:
             self._hints.ask()
             if len(self._hosts) <= most:  # Searches that go through the same hosts divide the work.
                 asked.update(host for host in self._hosts if self._view.useless_at.get(host, began) > began)
-            batch = self._order.batch(size := min(2 * size, _LARGEST_BATCH // self._view.looking), asked)
+            size = min(2 * size, _LARGEST_BATCH // self._view.looking)
+            batch = [*dict.fromkeys(islice(self._mates(asked), size - size // 4))]
+            batch += self._order.batch(size - len(batch), {*asked, *batch} if batch else asked)
         # A draining host does not give its slots out again, so hear everybody before letting go of them.
         if self._unheard and any(each.draining for each in probe.offers.values()):
             probe.settle(self._unheard, ANSWER_S)
@@ -354,40 +344,67 @@ class SlotSearch:
                 time.monotonic(), self._slots, self._place.urgency, self._hosts.keys()
             )
 
-    def _doubts(self, host: str) -> tuple[bool, int, int]:
+    def _doubts(self, host: str) -> Doubts:
+        """Those of the host itself."""
         offer = self._probe.offers[host]
         own = sum(each.connector.agent == offer.connector.agent for each in self._beside)
         others = max(self._shared.get(host, 0), offer.namesakes - own)
-        return offer.draining, blame_of(host, self._suspected), others
+        return Doubts(offer.draining, blame_of(host, self._suspected), others)
+
+    def _ranking(self, preference: Iterable[str]) -> Ranking:
+        rooms, domain_of = self._rooms(), self._domains.of
+        doubts, related = {host: self._doubts(host) for host in self._probe.offers}, Counter[str]()
+        for host, each in doubts.items():
+            related[domain_of(host)] += each.on_host
+        related |= Counter(self._shared_domains)
+        for domain in ("", *self._homes):
+            del related[domain]
+        candidates = {
+            host: Candidate(
+                rooms[host], doubts[host]._replace(in_domain=related[domain_of(host)]), domain_of(host)
+            )
+            for host in preference
+            if rooms.get(host, 0) >= self._least_share
+        }
+        return Ranking(candidates, self._slots, self._unplaced, self._homes, self._replacing)
+
+    def _mates(self, asked: Collection[str]) -> Iterator[str]:
+        """The hosts that might let the session stay in one domain."""
+        seen = [each.connector.host for each in self._beside] if self._homes else []
+        return self._domains.mates(seen or self._ranking(self._probe.offers).best_first(), asked)
 
     def _plan(self, is_last: bool, preference: list[str]) -> dict[str, int]:
+        """The best plan, unless a better is worth looking or waiting for."""
         offers = self._probe.offers
         self._probe.poll_offers()
-        held_first = sorted(preference, key=lambda host: not offers[host].slots)
-        rooms = self._rooms()
-        rooms = {host: rooms[host] for host in held_first if rooms.get(host, 0) >= self._least_share}
-        doubts = {host: self._doubts(host) for host in rooms}
-        trusted = {host: room for host, room in rooms.items() if not any(doubts[host])}
-        if self._replacing in trusted:
-            return {self._replacing: self._slots}
-        shares = fewest_hosts(trusted, self._slots)
-        if is_last:
-            unheard = self._unheard
-            for worst in () if shares or unheard.difference(self._suspected) else sorted({*doubts.values()}):
-                if any((False, blame_of(host, self._suspected)) < worst[:2] for host in unheard):
-                    break
-                allowed = {host: room for host, room in rooms.items() if doubts[host] <= worst}
-                if shares := fewest_hosts(allowed, self._slots):
-                    break
-            return shares
-        if not shares or len(self._asked) >= _ENOUGH_SEEN:
-            return shares
+        plan = self._ranking(sorted(preference, key=lambda host: not offers[host].slots)).plan()
+        if not plan.doubts.are_of_host:
+            return plan.shares if is_last or not self._may_find_better(plan) else {}
+        blames = [blame_of(host, self._suspected) for host in self._unheard]
+        may_hear_better = any(not blame or (False, blame) < plan.doubts[:2] for blame in blames)
+        return plan.shares if is_last and not may_hear_better else {}
+
+    def _may_find_better(self, plan: Plan) -> bool:
+        if not plan.shares or len(self._asked) >= _ENOUGH_SEEN:
+            return False
         ideal = math.ceil(self._slots / max([1, *self._capacities().values()]))
-        return shares if len(shares) <= ideal else {}
+        answered = self._asked.keys() - self._probe.pending
+        is_split = not plan.is_in_one_domain and any(self._mates(answered))
+        return len(plan.shares) > ideal or bool(plan.doubts.in_domain) or is_split
+
+    def _await_better_domains(self) -> None:
+        """A host that is a moment late must not decide what a session fails with. A recovery cannot wait."""
+        if self._place.urgency is not Urgency.RECOVERY and not self._has_waited_for_domains:
+            plan = self._ranking(self._probe.offers).plan()
+            if plan.doubts.in_domain or not plan.is_in_one_domain:
+                self._has_waited_for_domains = True
+                self._probe.settle(self._unheard.difference(self._suspected), _SLOW_S)
 
     def _take(self, is_last: bool) -> dict[str, int]:
         """Takes the best of the offers. When a rival was quicker, it keeps what it got and plans again."""
         offers = self._probe.offers
+        if is_last:
+            self._await_better_domains()
         preference = sorted(self._listed(offers), key=lambda host: self._asked.get(host, math.inf))
         for tries_left in reversed(range(len(offers))):
             if not (shares := self._plan(is_last, preference)):

@@ -13,6 +13,7 @@ import ipaddress
 import math
 import time
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,6 +22,7 @@ from oarlock._controller.placement.connectors import Connector, LocalAgent, Loca
 from oarlock._controller.placement.drained_slots import DrainedSlots
 from oarlock._controller.placement.fleet_view import own_view
 from oarlock._controller.placement.hints import Hints
+from oarlock._controller.placement.host_domains import HostDomains
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
 from oarlock._controller.placement.host_probe import HostProbe
 from oarlock._controller.placement.host_selection import SlotSearch
@@ -191,7 +193,11 @@ class FleetPlacement(Placement):
 
     @property
     def _search(self) -> partial[SlotSearch]:
-        return partial(SlotSearch, name=self._name, place=self._place, starved=self._starved)
+        domains, shared = HostDomains(self.hosts), Counter[str]()
+        for host, sessions in self._supervised.avoid.items() if self._supervised else ():
+            shared[domains.of(host)] += sessions
+        search = partial(SlotSearch, name=self._name, place=self._place, starved=self._starved)
+        return partial(search, shared_domains=shared, workers=self._workers)
 
     @property
     def _starved(self) -> Collection[int]:

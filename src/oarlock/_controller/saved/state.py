@@ -8,8 +8,8 @@ from collections.abc import Callable
 from functools import cached_property
 
 from oarlock._controller.generation import PUSH_THREAD, Generation
+from oarlock._controller.saved.fleet import Fleet
 from oarlock._controller.saved.handle import Claim
-from oarlock._controller.saved.placing import Fleet
 from oarlock._controller.saved.source_record import SourceRecord
 from oarlock._os.thread_pool import Pool
 
@@ -31,7 +31,7 @@ class Saves:
     def fleet(self) -> Fleet:
         """By the session's list as it is now."""
         listed = self.generation.host_list.current() if self.generation.host_list else []
-        if not (fleet := self._fleet) or fleet.listed != listed:
+        if not (fleet := self._fleet) or not fleet.follows(listed):
             fleet = self._fleet = Fleet(self.generation, listed, fleet)
         return fleet
 

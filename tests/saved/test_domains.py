@@ -1,0 +1,69 @@
+"""A value's copies go to hosts that do not fail together."""
+
+import signal
+
+import pytest
+
+import oarlock
+from oarlock._controller.saved.fleet import farthest_first
+from tests.saved.agents import PATIENCE_S, await_values, check_on, has_confirmed, held
+from tests.saved.values import SMALL, save
+from tests.support.fleet import cli, paused, until
+
+
+def start(agents, tmp_path, names, named_by="agents"):
+    """Returns the hosts, and their file."""
+    hosts = [agents.add(1, arguments=["--domain", name] * (named_by == "agents"))[0] for name in names]
+    lines = (
+        f"{host} {f'domain={name}' * (named_by == 'file')}\n" for host, name in zip(hosts, names, strict=True)
+    )
+    (path := tmp_path / "hosts").write_text("".join(lines))
+    return hosts, path
+
+
+def save_on_the_first(hosts, path):
+    """Its session has yet to meet the other hosts."""
+    whole = path.read_text()
+    path.write_text(whole.partition("\n")[0])
+    with oarlock.Session(1, hosts=path) as session:
+        path.write_text(whole)
+        return save(session, 1)
+
+
+@pytest.mark.parametrize(("taken", "first"), [([0], 4), ([6], 2), ([0, 4], 2), ([0, 1], 4)])
+def test_every_position_comes_once_and_the_farthest_first(taken, first):
+    order = [*farthest_first(taken, 8)]
+    assert order[0] == first and sorted(order) == [*range(8)]
+
+
+def test_with_no_domains_copies_and_repairs_go_far_away_in_the_list(agents, tmp_path):
+    hosts, path = start(agents, tmp_path, "aaaaaa", named_by="nobody")
+    assert {*save_on_the_first(hosts, path).hosts} == {hosts[0], hosts[3]}
+    agents.stop(hosts[0])
+    until(lambda: sum(held(host).values for host in hosts[1:]) == 2, PATIENCE_S)
+    assert held(hosts[1]).values or held(hosts[5]).values
+
+
+@pytest.mark.parametrize("named_by", ["agents", "file"])
+def test_copies_moves_and_repairs_keep_a_value_in_two_domains(agents, tmp_path, named_by):
+    hosts, path = start(agents, tmp_path, "abaab", named_by)
+    saved = save_on_the_first(hosts, path)
+    (holder,), (other,) = {*saved.hosts} - {hosts[0]}, {hosts[1], hosts[4]} - {*saved.hosts}
+    cli("drain", holder, "--wait", check=True)
+    await_values([hosts[0], other, hosts[2], hosts[3]], [1, 1, 0, 0])
+    agents.stop(hosts[0])
+    until(lambda: held(hosts[2]).values + held(hosts[3]).values == 1, PATIENCE_S)
+    agents.stop(hosts[2]), agents.stop(hosts[3])
+    check_on(other, {SMALL: saved})
+
+
+@pytest.mark.parametrize("named_by", ["agents", "file"])
+def test_a_save_outlasts_a_silent_domain_and_gets_a_copy_there_later(agents, tmp_path, named_by):
+    hosts, path = start(agents, tmp_path, "aab", named_by)
+    with paused(agents.processes[hosts[2]].pid):
+        saved = save_on_the_first(hosts, path)
+    assert {*saved.hosts} == {*hosts[:2]}
+    until(lambda: has_confirmed(hosts[2], saved), PATIENCE_S)
+    for host in hosts[:2]:
+        agents.stop(host, signal.SIGKILL)
+    check_on(hosts[2], {SMALL: saved})
