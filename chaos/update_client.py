@@ -80,7 +80,8 @@ BUGS = {
 
 
 class Model:
-    def __init__(self, epoch, session):
+    def __init__(self, epoch, session, recorder):
+        self.recorder = recorder
         self.epoch, self.session, self.set_up_by = epoch, session, threading.current_thread()
         members = session.members
         tell("started", epoch=epoch, pids=[m.pid for m in members], hosts=[m.host for m in members])
@@ -98,6 +99,7 @@ class Model:
             self.session.send(divmod, 1, 0)
         time.sleep(0.02)
         self.layers[1] = self.session.put(layer)
+        self.recorder.write("loaded", version=version)
 
 
 class Program:
@@ -111,7 +113,7 @@ class Program:
     def set_up(self, session):
         hosts, epoch = [each.host for each in session.members], next(self.epochs)
         self.recorder.write("session", epoch=epoch, generation=session.generation, hosts=hosts)
-        self.models.append(model := Model(epoch, session))
+        self.models.append(model := Model(epoch, session, self.recorder))
         return model
 
     def request(self, key=None):

@@ -152,6 +152,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [A swap owns its tasks](a-swap-owns-its-tasks.md) | A task must end with its block, and its error must be read. Why threads cannot be held to that. |
 | [One supervisor keeps several replicas](replicas.md) | They share standbys, keep to different hosts, and divide the requests. |
 | [A session is held only by a block](a-session-is-held-only-by-a-block.md) | Why `current()` went, and which calls after a block can be refused. |
+| [An update goes in waves](updates-in-waves.md) | It prepares on all sessions, tries one, and takes the rest in two rounds. |
+| [A replica that fails draws the traffic](a-failing-replica.md) | It is shunned, and then tried with a sample of all requests. What `use` costs. |
 | [Finding the healthy hosts](finding-the-healthy-hosts.md) | How a service gets past a bad link, a silent nameserver or an expired certificate. |
 | [Leaving a slow host](leaving-a-slow-host.md) | Which signals tell a slow host from a busy one. |
 | [Metrics of serving](metrics-of-serving.md) | The controller times commands, and agents publish the figures. |

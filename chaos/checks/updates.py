@@ -42,12 +42,15 @@ def failed_weights(history):
 
 
 def unreported(history):
-    """An update raises if its command does, or if a worker or its host is killed with half of it."""
+    """An update raises if its command does, or if the first session that it tries is killed half way."""
     succeeded = {each["version"] for each in history.supervisor.calls("update") if each["ok"]}
+    loaded = history.supervisor.events("loaded")
     for each in history.faults:
         is_hit = each["kind"] in ("raise", "kill") and each["target"] in ("worker", "host")
         if is_hit and each["role"] == "serving" and each.get("version") in succeeded:
-            yield f"update {each['version']} returned despite a {each['kind']} half way"
+            is_proven = any(one["version"] == each["version"] and one["t"] < each["t"] for one in loaded)
+            if each["kind"] == "raise" or not is_proven:
+                yield f"update {each['version']} returned despite a {each['kind']} half way"
 
 
 def _waited_for_a_failed_set_up(history, call):

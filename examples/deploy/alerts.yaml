@@ -32,11 +32,11 @@ groups:
         expr: >-
           sum by (session) (
             (
-              max_over_time(oarlock_switches_total{reason=~"ended|silent|slow"}[30m])
+              max_over_time(oarlock_switches_total{reason=~"ended|silent|slow|ejected"}[30m])
               unless oarlock_switches_total offset 30m
               and on (instance) oarlock_slots offset 30m
             )
-            or increase(oarlock_switches_total{reason=~"ended|silent|slow"}[30m])
+            or increase(oarlock_switches_total{reason=~"ended|silent|slow|ejected"}[30m])
           ) > 5
         labels: {severity: warning}
         annotations:

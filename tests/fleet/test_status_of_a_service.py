@@ -33,13 +33,13 @@ def test_each_session_is_shown_with_its_role_version_and_hosts():
         until(lambda: made[1:], 60)
         until(lambda: shown() == [row(first, "serving"), row(made[1], "starting")], 60)
         may_finish.set()
-        first._generation.meter.version = "v\x1b[2J\n\udc80"
+        supervisor.update(bool, version="v\x1b[2J\n\udc80")
         version = "v\x1b[2J\n\\udc80"
-        until(lambda: shown() == [row(first, "serving", version), row(made[1], "standby")], 60)
+        until(lambda: shown() == [row(first, "serving", version), row(made[1], "standby", version)], 60)
         with dead_host() as dead:
             _, serving, standby, doubt = status(hosts=[dead]).stdout.splitlines()
         assert serving.split()[2:] == ["serving", "v\\x1b[2J\\n\\udc80", "1", *hosts_of(first)]
-        assert standby.split()[2:] == ["standby", "1", *hosts_of(made[1])]
+        assert standby.split()[2:] == ["standby", serving.split()[3], "1", *hosts_of(made[1])]
         assert doubt.startswith(f"{dead} may have more")
         refusal = status("--stack", "0")
         assert refusal.returncode

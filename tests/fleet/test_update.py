@@ -183,7 +183,6 @@ FAILURES = {
     "on a new stream": (lambda model: model.session.stream().send(divmod, 1, 0), oarlock.CommandError),
     "on one rank": (lambda m: m.session.send(lambda: 1 / oarlock.rank()), oarlock.CollectiveMismatch),
     "on one rank, and is caught": (ignore_one_ranks_error, oarlock.CollectiveMismatch),
-    "a worker dies": (Model.kill, oarlock.WorkerLost),
 }
 
 
@@ -204,6 +203,16 @@ def test_a_failed_update_leaves_only_sessions_with_the_previous_one(how):
             supervisor.update(fail_on_the_second)
         assert {ask(supervisor), await_standby(supervisor).answer()} == seen == {1}
         until(lambda: all(each.session.ending for each in touched))
+
+
+def test_an_update_fails_if_it_loses_the_first_session_that_it_tries():
+    with oarlock.Supervisor(Model, 2, standby=1) as supervisor:
+        standby = await_standby(supervisor)
+        supervisor.update(load(1))
+        with traffic(supervisor) as seen, pytest.raises(oarlock.WorkerLost):
+            supervisor.update(lambda model: model.load(2) or model.kill())
+        assert {ask(supervisor), await_standby(supervisor).answer()} == seen == {1}
+        assert standby.session.ending
 
 
 def test_an_update_that_fails_on_the_standby_leaves_the_serving_session_alone():

@@ -10,15 +10,13 @@ pytestmark = [pytest.mark.long, pytest.mark.heavy, pytest.mark.timeout(900)]
 
 def test_no_old_weights_serve_after_updates_that_meet_faults(tmp_path):
     drawn = updates.blank()
-    for count, (kind, target, role) in enumerate(
-        [("kill", "worker", "serving"), ("raise", "worker", "serving"), ("kill", "host", "standby")]
-    ):
-        plan.add_fault(
-            drawn, kind, target, "ends", point="awaited-update", count=4 * count + 2, role=role, after_s=0
-        )
+    faults = [(0, "kill", "worker", "serving"), (3, "kill", "worker", "serving")]
+    faults += [(7, "raise", "worker", "serving"), (11, "kill", "host", "standby")]
+    for count, kind, target, role in faults:
+        plan.add_fault(drawn, kind, target, "ends", point="awaited-update", count=count, role=role, after_s=0)
     (verdict,) = run_all([drawn], tmp_path)
     assert not verdict["violations"]
-    assert len(verdict["struck"]) == 3
+    assert len(verdict["struck"]) == 4
     assert verdict["checked"]["failed updates"] >= 2
 
 

@@ -18,6 +18,7 @@ from oarlock._native.functions import *
 from oarlock._native.heartbeat import *
 from oarlock._native.issuing import *
 from oarlock._native.kernels import *
+from oarlock._native.last_calls import *
 from oarlock._native.last_flush import *
 from oarlock._native.last_reference import *
 from oarlock._native.open_files import *

@@ -1,7 +1,7 @@
 """The `with` block of `Supervisor.use`, which states how long a request holds a session.
 
-A block is open until its *gate* has closed. That is one native call, so Ctrl-C cannot leave it open.
-Whoever next counts a session's blocks takes the closed ones away.
+A block is open until its *gate* has closed. That is one native call, so Ctrl-C cannot leave it open. The
+same call takes it out of its session's blocks, and notes how it ended.
 
 A program can keep a session beyond its block. Once an update has come, the caller that had the block is
 refused. Any other may be working for somebody's open block, as an engine that batches requests does.
@@ -9,11 +9,11 @@ refused. Any other may be working for somebody's open block, as an engine that b
 
 from __future__ import annotations
 
-import contextlib
-import operator
 import weakref
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
+from functools import partial
 from typing import Generic, TypeVar
 
 from oarlock._compat.finalizers import native_method
@@ -21,11 +21,15 @@ from oarlock._compat.tasks import calling_job, calling_task
 from oarlock._controller.commands.endings import Ending
 from oarlock._controller.commands.exclusive_and_busy import Exclusive
 from oarlock._controller.commands.tickets import ticket
+from oarlock._native import call_then
 from oarlock.errors import Refused
 
 _T = TypeVar("_T")
 _inside: ContextVar[tuple[Gate, ...]] = ContextVar("oarlock_use", default=())
-_is_closed = operator.attrgetter("closed")
+_KEPT_OUTCOMES = 2000
+"""Of one session, between two turns of the scheduler."""
+Outcome = tuple[int | None, bool, list[object]]
+"""A request's key, whether it was a probe, and a list that begins with the class of its exception or None."""
 
 
 class Gate(Ending):
@@ -33,6 +37,9 @@ class Gate(Ending):
         super().__init__(_inside)
         self.closed = self._kinds
         """Gets an item."""
+        self.afterwards: list[object] = []
+        """Native functions for `end` to call, each followed by its argument."""
+        self.end = partial(call_then, self.end, self.afterwards)
 
 
 def callers_gates() -> tuple[Gate, ...]:
@@ -45,7 +52,7 @@ def has_been_inside() -> bool:
 
 
 def note_inside(gate: Gate) -> None:
-    _inside.set((*callers_gates(), gate))
+    _inside.set((*callers_gates(), gate) if _inside.get() else (gate,))
 
 
 def _caller() -> object:
@@ -53,21 +60,30 @@ def _caller() -> object:
 
 
 class Blocks:
-    """The open blocks of one session. Any thread may call any method, since each change is one step."""
+    """The open blocks of one session. Any thread may call any method."""
 
     def __init__(self) -> None:
-        self._gates: set[Gate] = set()
-        self.add, self.discard = self._gates.add, self._gates.discard
+        self.open: set[Callable[[], bool]] = set()
+        """Each one's `is_open`."""
+        self.outcomes: deque[Outcome] = deque(maxlen=_KEPT_OUTCOMES)
         self._updates = 0
         self._updates_seen = weakref.WeakKeyDictionary[object, int]()
         """By each caller, at its latest block."""
 
+    def add(self, gate: Gate) -> None:
+        gate.afterwards += self.open.discard, gate.is_open
+        self.open.add(gate.is_open)
+        if gate.closed:  # Its own thread has given up meanwhile.
+            self.discard(gate)
+
+    def discard(self, gate: Gate) -> None:
+        self.open.discard(gate.is_open)
+
     def count(self) -> int:
-        self._gates.difference_update(filter(_is_closed, self._gates.copy()))
-        return len(self._gates)
+        return len(self.open)
 
     def has_any(self, gates: tuple[Gate, ...]) -> bool:
-        return any(gate in self._gates and not gate.closed for gate in gates)
+        return any(gate.is_open in self.open for gate in gates)
 
     def note_caller(self, gate: Gate, exclusive: Exclusive) -> None:
         self._updates_seen[_caller()] = self._updates
@@ -90,10 +106,22 @@ class Blocks:
 
 
 class Use(Generic[_T]):
-    def __init__(self, enter: Callable[[Gate], _T], enter_async: Callable[[Gate], Awaitable[_T]]) -> None:
-        self._enter, self._enter_async, self._is_used = enter, enter_async, False
-        self._gate = Gate()
-        self._exit = self._gate.end
+    """`hold` returns the state in a tuple, or None if the caller must wait for it."""
+
+    __slots__ = "_exit", "_gate", "_hold", "_is_used", "_wait", "_wait_async", "_wishes"
+
+    def __init__(
+        self,
+        hold: Callable[[Gate, int | None], tuple[_T] | None],
+        wait: Callable[[Gate, int | None, float | None], _T],
+        wait_async: Callable[[Gate, int | None, float | None], Awaitable[_T]],
+        key_hash: int | None,
+        timeout_s: float | None,
+    ) -> None:
+        self._hold, self._wait, self._wait_async, self._is_used = hold, wait, wait_async, False
+        self._wishes = key_hash, timeout_s
+        self._gate = gate = Gate()
+        self._exit = gate.end
 
     def _begin(self) -> None:
         if self._is_used:
@@ -103,7 +131,8 @@ class Use(Generic[_T]):
     def __enter__(self) -> _T:
         self._begin()
         try:
-            return self._enter(self._gate)
+            held = self._hold(self._gate, self._wishes[0])
+            return held[0] if held else self._wait(self._gate, *self._wishes)
         except BaseException:
             self._exit(None)
             raise
@@ -112,11 +141,12 @@ class Use(Generic[_T]):
 
     async def __aenter__(self) -> _T:
         self._begin()
-        with contextlib.ExitStack() as undo:
-            undo.callback(self._exit, None)
-            value = await self._enter_async(self._gate)
-            undo.pop_all()
-        return value
+        try:
+            held = self._hold(self._gate, self._wishes[0])
+            return held[0] if held else await self._wait_async(self._gate, *self._wishes)
+        except BaseException:
+            self._exit(None)
+            raise
 
-    async def __aexit__(self, *_: object) -> None:
-        self._exit(None)
+    async def __aexit__(self, kind: object = None, *_: object) -> None:
+        self._exit(kind)

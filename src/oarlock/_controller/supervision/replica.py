@@ -8,14 +8,16 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, TypeVar
 
+from oarlock._controller.generation import Generation
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Blocks
 from oarlock._controller.supervision.kept_updates import Update
 from oarlock._protocol.pace import Pace, Slow
 from oarlock._protocol.spec import Node
+from oarlock.errors import SessionEnded, clip
 
 _T = TypeVar("_T")
-Pinned = Callable[[object], AbstractContextManager[object]]
+Pinned = Callable[[Generation | None, object], AbstractContextManager[object]]
 
 
 def hosts_of(session: Session) -> list[str]:
@@ -50,13 +52,27 @@ class Replica(Generic[_T]):
     """The last one that succeeded on it. It then has all that were kept with that one."""
     awaits: Update | None = None
     """It was set up without the update that this one replaces, so no other can complete it."""
-    pinned: Pinned = nullcontext
-    """Given an update, a block that pins its loads on this session."""
+    pinned: Pinned = lambda *_: nullcontext()
+    """`Pins.applied_to`, for its version."""
     is_updating: bool = False
     seat: int = 0
     """Decides which keys it serves. Whichever takes its place takes that too."""
     blocks: Blocks = field(default_factory=Blocks)
     move: Move | None = None
+    is_shunned: bool = False
+    """It fails far more requests than its peers, so it gets only probes (failing.py)."""
+    ejection: SessionEnded | None = None
+    """Why it is to be replaced. Any thread may set this, and no request gets it from then on."""
+
+    def eject(self, reason: str, host: str | None = None) -> None:
+        """`host` is blamed if that keeps happening."""
+        host = host or (min(self.hosts) if len(self.hosts) == 1 else None)
+        text = clip(f"the supervisor ejected the session: {reason}")
+        self.ejection = self.ejection or SessionEnded(self.session.generation, text, host=host)
+
+    @property
+    def failed_commands(self) -> int:
+        return sum(self.session._generation.results.failures.counts)
 
     @property
     def is_draining(self) -> bool:
@@ -77,6 +93,7 @@ class Replica(Generic[_T]):
     def label(self, role: str) -> None:
         """For `oarlock status`."""
         self.session._generation.meter.role = role
+        self.session._generation.meter.version = (self.update and self.update.version) or ""
 
     def overlaps(self, other: Replica[_T]) -> bool:
         return not self.hosts.isdisjoint(other.hosts)

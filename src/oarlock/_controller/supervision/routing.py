@@ -1,34 +1,81 @@
-"""Chooses a replica for a request. It keeps nothing about keys, so any thread may call it.
+"""Chooses a replica for a request. Any thread may pick, from what the scheduler has published.
 
-A key ranks the replicas by a hash of itself and their seats. So when a replica comes or goes, only the keys
-that rank it first move.
+A key falls in a bucket, which ranks the replicas by a hash of itself and their seats. So when a replica comes
+or goes, only the keys that rank it first move.
+
+Every request comes here, so the usual pick runs no Python for each replica.
 """
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 from collections.abc import Sequence
-from typing import TypeVar
+from typing import Generic, TypeVar
 
 from oarlock._controller.supervision.replica import Replica
 
 _T = TypeVar("_T")
 _SLACK_BLOCKS = 8
 """A key leaves a replica that has this many open blocks more than twice those of the least busy."""
+_BUCKETS = 16381
 
 
 def fittest(replicas: Sequence[Replica[_T]]) -> list[Replica[_T]]:
     """Those that live. One that has gone silent counts only if all have."""
-    live = [each for each in replicas if not each.session.ending]
+    live = [each for each in replicas if not (each.session.ending or each.ejection)]
     return live if len(live) < 2 else [each for each in live if not each.session._is_suspect()] or live
 
 
-def choose(replicas: Sequence[Replica[_T]], key_hash: int | None, turn: int) -> Replica[_T]:
-    """`turn` breaks ties, so that requests that never overlap are spread too."""
-    counts = {each: each.blocks.count() for each in replicas}
-    least = min(counts.values())
-    if key_hash is not None:
-        home = max(replicas, key=lambda each: hash(b"%d %d" % (key_hash, each.seat)))
-        if counts[home] < 2 * least + _SLACK_BLOCKS:
-            return home
-    idlest = [each for each in replicas if counts[each] == least]
-    return idlest[turn % len(idlest)]
+def preferred(replicas: Sequence[Replica[_T]]) -> list[Replica[_T]]:
+    """The fittest. One that is shunned counts only if all are."""
+    fit = fittest(replicas)
+    return [each for each in fit if not each.is_shunned] or fit
+
+
+class _Table(Generic[_T]):
+    def __init__(self, replicas: list[Replica[_T]]) -> None:
+        self.replicas, self._blocks = replicas, [each.blocks.open for each in replicas]
+        self._homes: dict[int, Replica[_T]] = {}
+
+    def choose(self, key_hash: int | None, turn: int) -> Replica[_T] | None:
+        """`turn` breaks ties, so that requests that never overlap are spread too."""
+        replicas, blocks = self.replicas, self._blocks
+        if (size := len(replicas)) < 2:
+            return replicas[0] if size else None
+        if key_hash is not None:
+            home = self._homes.get(bucket := hash((key_hash,)) % _BUCKETS) or self._find_home(bucket)
+            excess = len(home.blocks.open) - _SLACK_BLOCKS
+            if excess < 0 or excess < 2 * min(map(len, blocks)):
+                return home
+        if not blocks[first := turn % size]:
+            return replicas[first]
+        counts = list(map(len, blocks))
+        return replicas[(counts + counts).index(min(counts), first) % size]
+
+    def _find_home(self, bucket: int) -> Replica[_T]:
+        home = self._homes[bucket] = max(self.replicas, key=lambda each: hash(b"%d %d" % (bucket, each.seat)))
+        return home
+
+
+class Router(Generic[_T]):
+    def __init__(self) -> None:
+        self._open: Sequence[Replica[_T]] = ()
+        self._table, self._turns = _Table[_T]([]), itertools.count()
+        self.probes: list[Replica[_T]] = []
+        """Shunned replicas that are each owed one request, whatever its key."""
+
+    def publish(self, replicas: Sequence[Replica[_T]]) -> None:
+        self._open = replicas
+        if (best := preferred(replicas)) != self._table.replicas:
+            self._table = _Table(best)
+
+    def pick(self, key_hash: int | None) -> Replica[_T] | None:
+        turn, replica = next(self._turns), None
+        if self.probes:
+            with contextlib.suppress(IndexError):
+                replica = probed if (probed := self.probes.pop()) in self._open else None
+        replica = replica or self._table.choose(key_hash, turn)
+        if replica and not (replica.session.ending or replica.ejection or replica.session._is_suspect()):
+            return replica
+        return _Table(preferred(self._open)).choose(key_hash, turn)  # The table may be a turn behind.

@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import inspect
 import logging
 import math
 import operator
@@ -19,13 +18,13 @@ import time
 from collections.abc import Callable, Hashable, Iterator
 from functools import partial
 from types import TracebackType
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Generic, Literal, Self, TypeVar
 
 from oarlock._controller.meters import show_replicas
 from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.kept_updates import Update, copied
+from oarlock._controller.supervision.kept_updates import check_function, checked_update
 from oarlock._controller.supervision.replica import Replica
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
@@ -71,6 +70,15 @@ def _with_kept_values(set_up: Callable[[Session], _T], roster: Roster[_T], sessi
         saves.callers_claim = lambda _: None
 
 
+def _hand_over(replica: Replica[_T], gate: Gate, key_hash: int | None, is_inner: bool = False) -> _T:
+    if not is_inner:  # A chain of blocks that let each other in would starve an update.
+        note_inside(gate)
+    blocks = replica.blocks
+    blocks.note_caller(gate, replica.session._streams.exclusive)
+    gate.afterwards += blocks.outcomes.append, (key_hash, replica.is_shunned, gate.closed)
+    return replica.value
+
+
 class Supervisor(Generic[_T]):
     """Runs `set_up(session)` once in each generation of `Session(workers, **options)`. Thread-safe.
 
@@ -78,6 +86,9 @@ class Supervisor(Generic[_T]):
     set up, restarts what ends, and leaves draining hosts. `on_failure` gets the error that ended each
     generation, and that of each attempt to start one that will be retried. It and `set_up` run on the
     supervisor's threads. `set_up` must be thread-safe, since replicas are set up side by side.
+
+    `check(state)` runs on each session once a second, as a request would. A session is replaced if that
+    raises three times in a row, or if it fails far more requests than the other replicas do.
     """
 
     def __init__(
@@ -90,6 +101,7 @@ class Supervisor(Generic[_T]):
         patience_s: float = 300,
         retire_timeout_s: float = 60,
         on_failure: Callable[[OarlockError], object] = _log_failure,
+        check: Callable[[_T], object] | None = None,
         **options: Any,
     ) -> None:
         for name, seconds in (("patience_s", patience_s), ("retire_timeout_s", retire_timeout_s)):
@@ -97,6 +109,8 @@ class Supervisor(Generic[_T]):
                 raise ValueError(f"{name} must be a finite number of seconds, not {seconds!r}")
         if operator.index(standby) < 0:
             raise ValueError(f"standby must be a number of sessions, not {standby!r}")
+        if check is not None:
+            check_function(check, "check")
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
         self._roster = roster = Roster[_T](_checked_replicas(replicas), standby)
         self._id = secrets.token_hex(8)
@@ -104,6 +118,7 @@ class Supervisor(Generic[_T]):
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))
         self._builder = Builder(set_up, on_failure, workers, options)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
+        self._scheduler.watch.check = check
 
     @property
     def serving(self) -> int:
@@ -111,7 +126,7 @@ class Supervisor(Generic[_T]):
         if self._builder.is_closed or self._is_forked():
             return 0
         self._scheduler.resume()  # A program may send no request until enough of them serve.
-        return sum(not each.session.ending for each in self._roster.serving)
+        return sum(not (each.session.ending or each.ejection) for each in self._roster.serving)
 
     def is_serving(self, state: _T) -> bool:
         """Whether a long request should stay on the replica for which `use` gave it `state`. Never blocks.
@@ -147,37 +162,76 @@ class Supervisor(Generic[_T]):
         """
         if timeout_s is not None and not timeout_s >= 0:
             raise ValueError(f"timeout_s must be a number of seconds, or None, not {timeout_s!r}")
-        wishes = None if key is None else hash(key), timeout_s
-        return Use(partial(self._take, *wishes), partial(self._take_async, *wishes))
+        return Use(self._hold, self._take, self._take_async, None if key is None else hash(key), timeout_s)
 
-    def update(self, fn: Callable[..., object], *args: object, key: str | None = None) -> None:
+    def eject(self, state: _T, reason: str) -> None:
+        """Has the session for which `set_up` returned `state` replaced. Never blocks.
+
+        No block that opens from now on gets it, and those that are open may finish. `on_failure` gets
+        `reason`, in a `SessionEnded`. Nothing happens if the supervisor has already left that session.
+        """
+        if not isinstance(reason, str):
+            raise TypeError(f"eject needs a reason, as a string, not {reason!r}")
+        self._check_usable()
+        roster = self._roster
+        # In the order in which a session moves, so that one which moves meanwhile is still found.
+        sessions = dict.fromkeys(
+            (*roster.standbys, *roster.serving, *(old.replica for old in roster.retiring))
+        )
+        found = [each for each in sessions if each.value is state]
+        if len(found) > 1:
+            found = [each for each in found if each.blocks.has_any(callers_gates()[-1:])]
+            if not found:
+                raise ValueError("set_up has returned that object for several sessions: eject inside use()")
+        for replica in found:
+            replica.eject(reason)
+        self._scheduler.wake()
+
+    def update(
+        self,
+        fn: Callable[..., object],
+        *args: object,
+        key: str | None = None,
+        version: str | int | None = None,
+        prepare: Callable[..., object] | None = None,
+        between: Literal["requests"] = "requests",
+    ) -> None:
         """Runs `fn(state, *args)` on each session between its `use` blocks, and on later ones after `set_up`.
 
+        It tries one session, and then takes the rest in waves, while half of the replicas serve. Blocks until
+        its commands have finished everywhere. From then on, no session that lacks it is handed out. Each run
+        gets a deep copy of `args`, as they were at this call. `version` is a label for status and metrics.
+
+        `prepare(state, *args)` runs first, on all sessions while they serve, and `fn(state, prepared)` gets
+        its result. It must change nothing that requests use, so its failure costs no session.
+
+        If `fn` or any of its commands fails, this raises, and each session on which it has begun is replaced
+        by one without it. So they are if the call is interrupted before it has succeeded. Once `fn` has
+        succeeded on one session, the loss of another does not fail the update.
+
         Later sessions repeat every update in order. One with a `key` replaces the last with that key, unless
-        one with none has come since. Raises `Refused` if over 100 would be kept. Blocks until its commands
-        have finished everywhere. From then on, no session that lacks it is handed out. If `fn` or any of its
-        commands fails, this raises, and each session on which it has begun is replaced by one without it. So
-        they are if the call is interrupted before it has succeeded. Each run gets a deep copy of `args`, as
-        they were at this call.
+        one with none has come since. Raises `Refused` if over 100 would be kept.
         """
-        self._wait(self._update_call(fn, args, key))
+        self._wait(self._update_call(fn, args, key, version, prepare, between))
 
-    async def update_async(self, fn: Callable[..., object], *args: object, key: str | None = None) -> None:
+    async def update_async(
+        self,
+        fn: Callable[..., object],
+        *args: object,
+        key: str | None = None,
+        version: str | int | None = None,
+        prepare: Callable[..., object] | None = None,
+        between: Literal["requests"] = "requests",
+    ) -> None:
         """`update`, which blocks the loop only to copy `args`. `fn` runs on the supervisor's threads."""
-        await self._wait_async(self._update_call(fn, args, key))
+        await self._wait_async(self._update_call(fn, args, key, version, prepare, between))
 
-    def _update_call(self, fn: Callable[..., object], args: tuple[object, ...], key: object) -> Waiter[_T]:
-        if key is not None and not isinstance(key, str):
-            raise TypeError(f"an update's key must be a string, such as 'weights', not {key!r}")
-        if not callable(fn):
-            raise TypeError(f"update needs a function that takes what set_up returned, not {fn!r}")
-        if inspect.isgeneratorfunction(fn) or inspect.isasyncgenfunction(fn):
-            raise TypeError(f"calling {fn!r} would run none of it: an update's function must not yield")
+    def _update_call(self, *arguments: Any) -> Waiter[_T]:
         if any(each.blocks.has_any(callers_gates()) for each in self._roster.serving):
             raise RuntimeError(
                 "update() would wait for the use() block that it is in: call it after the block"
             )
-        return Waiter(self._patience_s, update=Update(fn, copied(args), key))
+        return Waiter(self._patience_s, update=checked_update(*arguments))
 
     def replace(self) -> None:
         """Discards the standbys, and switches each replica in turn to a new session. Waits as `use` does.
@@ -191,28 +245,7 @@ class Supervisor(Generic[_T]):
         """`replace`, without blocking the event loop."""
         await self._wait_async(Waiter(self._patience_s, replaces=True))
 
-    def _take(self, key_hash: int | None, timeout_s: float | None, gate: Gate) -> _T:
-        if replica := self._hold_open_replica(key_hash, gate):
-            return self._hand_over(replica, gate)
-        waiter = self._request(key_hash, timeout_s, gate)
-        return self._hand_over(self._wait(waiter), gate, waiter.is_inner)
-
-    async def _take_async(self, key_hash: int | None, timeout_s: float | None, gate: Gate) -> _T:
-        if replica := self._hold_open_replica(key_hash, gate):
-            return self._hand_over(replica, gate)
-        waiter = self._request(key_hash, timeout_s, gate)
-        return self._hand_over(await self._wait_async(waiter), gate, waiter.is_inner)
-
-    def _request(self, key_hash: int | None, timeout_s: float | None, gate: Gate) -> Waiter[_T]:
-        return Waiter(self._patience_s if timeout_s is None else math.inf, gate, timeout_s, key_hash)
-
-    def _hand_over(self, replica: Replica[_T], gate: Gate, is_inner: bool = False) -> _T:
-        if not is_inner:  # A chain of blocks that let each other in would starve an update.
-            note_inside(gate)
-        replica.blocks.note_caller(gate, replica.session._streams.exclusive)
-        return replica.value
-
-    def _hold_open_replica(self, key_hash: int | None, gate: Gate) -> Replica[_T] | None:
+    def _hold(self, gate: Gate, key_hash: int | None) -> tuple[_T] | None:
         """Returns None if the scheduler may have something to do about it."""
         self._check_open()
         roster = self._roster
@@ -223,9 +256,20 @@ class Supervisor(Generic[_T]):
             return None
         replica.blocks.add(gate)
         if replica in roster.open:  # The scheduler closes it before it counts, so one of us sees the other.
-            return replica
+            return (_hand_over(replica, gate, key_hash),)
         replica.blocks.discard(gate)
         return None
+
+    def _take(self, gate: Gate, key_hash: int | None, timeout_s: float | None) -> _T:
+        waiter = self._request(gate, key_hash, timeout_s)
+        return _hand_over(self._wait(waiter), gate, key_hash, waiter.is_inner)
+
+    async def _take_async(self, gate: Gate, key_hash: int | None, timeout_s: float | None) -> _T:
+        waiter = self._request(gate, key_hash, timeout_s)
+        return _hand_over(await self._wait_async(waiter), gate, key_hash, waiter.is_inner)
+
+    def _request(self, gate: Gate, key_hash: int | None, timeout_s: float | None) -> Waiter[_T]:
+        return Waiter(self._patience_s if timeout_s is None else math.inf, gate, timeout_s, key_hash)
 
     def _check_open(self) -> None:
         if self._builder.is_closed:

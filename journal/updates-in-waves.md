@@ -1,0 +1,29 @@
+# An update prepares on all, tries one, and takes the rest in two waves
+
+**Problem.** An update ran on one session at a time. With 32 replicas and a function of 1 s it took 32 s, and one worker's death on the last replica dropped all 32. A push of large weights was part of `fn`, so
+it kept a replica closed, and its failure cost that replica.
+
+**Limit.** No request may see old weights after an earlier one saw the new, so both versions cannot take requests at once. An update that keeps any replica open therefore needs two rounds, and a trial on one session makes three.
+
+## Options
+
+These were reasoned through. Only the last was built.
+
+| Waves, for 32 replicas | Rounds | Fewest open | A bad update costs |
+|---|---|---|---|
+| One at a time, as in 0.8.0 | 32 | 16 | 1 replica |
+| Doubling: 1, 2, 4, 9, then 16 | 5 | 16 | 1 |
+| Thirds: 1, 10, then 21 | 3 | 11 | 1 |
+| Halves with no trial | 2 | 16 | 16 |
+| **1, 15, then 16** | 3 | 16 | 1 |
+
+## Rules
+
+- **A loss fails an update only on the first session.** Afterwards the replacement gets the new version. An update may itself be what kills workers, so it fails after all once it has lost three more sessions than there were.
+- **An error still fails it anywhere,** as 0.8.0 promised. `CollectiveMismatch` counts as an error, since that is how a command that raises on only some ranks ends its generation.
+- **`prepare` is a request.** It holds a block, so nothing new was needed to keep `fn` or a retirement from overlapping it. If its call is cancelled, the scheduler closes that block, and the next update refuses the late thread as it would any that has left its block.
+- **`fn` begins nowhere until all have prepared.** Otherwise one host with too little memory would cost every replica that already had the update. A session that joins later and cannot prepare is ejected, for the same reason.
+- **`prepare`'s commands are judged by the refs that it returns.** Requests' commands come between its own, so neither a range of command numbers nor a `sync` can tell whose an error is.
+- **Requests see the update in one place,** `Rollout._show_if_half_way`, which comes after the first success. A record of the version belongs just before it.
+
+**Tests.** `tests/fleet/test_waves.py`. `tests/fleet/test_supervisor_orders.py` runs the roster and the rollout through 2,000 seeded histories.

@@ -1,0 +1,198 @@
+"""Finds the replicas that fail far more requests than their peers. It does no I/O and reads no clock.
+
+A replica that fails quickly is never busy, so it would draw most of the traffic. A few failures are enough
+to *shun* it: it then gets only *probes*, which are whichever requests come next, whatever their keys.
+
+That is also its trial. Bad requests now fail on its peers, and are no likelier among its probes. So it is
+replaced only if the probes fail far more than the peers' requests have since, and otherwise it is trusted
+again. A key that has failed on two replicas in a row says nothing about either, until it succeeds.
+"""
+
+from __future__ import annotations
+
+import logging
+import math
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from oarlock._controller.supervision.replica import Replica
+
+_WINDOWS = 8, 100
+"""A replica's last few requests show a sudden fault, and its last hundred one that is only frequent."""
+_LEAST_FAILURES, _LEAST_RATE, _LEAST_ODDS = 4, 0.1, 8
+_SHUN_AT, _REPLACE_AT = 8.0, 11.0
+"""Chance would give such a run of failures less than once in e to this power."""
+_PROBE_S, _MOST_PROBES = 0.2, 100
+_SPARE_FAILURES, _REQUESTS_A_FAILURE = 5, 200
+"""Probes may fail that many more requests than the peers would have, and then one in that many."""
+_KEPT_KEYS = 10_000
+_log = logging.getLogger("oarlock")
+
+
+@dataclass
+class Tally:
+    requests: int = 0
+    failures: int = 0
+
+    def add(self, outcomes: Sequence[bool]) -> None:
+        self.requests += len(outcomes)
+        self.failures += sum(outcomes)
+
+    @property
+    def rate(self) -> float:
+        """One that has seen few requests is taken to fail few."""
+        return (self.failures + 0.01) / (self.requests + 1)
+
+    @property
+    def cautious_rate(self) -> float:
+        """One that has seen few requests is taken to fail half."""
+        return (self.failures + 1) / (self.requests + 2)
+
+    def stands_out(self, usual: float, surprise: float) -> bool:
+        bad, good = self.failures, self.requests - self.failures
+        if bad < _LEAST_FAILURES or bad * (1 - usual) < _LEAST_ODDS * good * usual:
+            return False
+        counts = (bad, usual), (good, 1 - usual)
+        return sum(n * math.log(n / (share * self.requests)) for n, share in counts if n) >= surprise
+
+
+@dataclass
+class _Trial:
+    rate: float
+    """At which the replica was failing."""
+    next_probe_at: float
+    probes: Tally = field(default_factory=Tally)
+    peers: Tally = field(default_factory=Tally)
+    offered: int = 0
+    ignored: int = 0
+    streak: int = 0
+    """Of probes that have succeeded."""
+
+    def note_probe(self, has_failed: bool) -> None:
+        self.probes.add([has_failed])
+        self.streak = 0 if has_failed else self.streak + 1
+        if not has_failed:  # It has cost nothing, so the next need not wait.
+            self.next_probe_at = -math.inf
+
+    @property
+    def may_probe(self) -> bool:
+        """A probe that has yet to end counts as a failure."""
+        failures = self.offered - self.ignored - (self.probes.requests - self.probes.failures)
+        excess = failures - self.peers.rate * self.probes.requests
+        return excess < _SPARE_FAILURES + self.peers.requests // _REQUESTS_A_FAILURE
+
+    @property
+    def is_cleared(self) -> bool:
+        probes = self.probes
+        is_usual = probes.requests >= _LEAST_FAILURES and probes.failures <= self.peers.rate * probes.requests
+        has_mended = self.streak * min(self.rate, 0.5) >= _LEAST_FAILURES
+        return has_mended or (is_usual and self.peers.rate > self.rate / 4) or probes.requests >= _MOST_PROBES
+
+
+@dataclass
+class _Record:
+    failed_commands: int
+    unexplained: int = 0
+    """Failed commands that no block's end has accounted for yet."""
+    recent: deque[bool] = field(default_factory=lambda: deque(maxlen=max(_WINDOWS)))
+    trial: _Trial | None = None
+
+
+class Failing:
+    def __init__(self) -> None:
+        self._records: dict[Replica[Any], _Record] = {}
+        self._failed_on: dict[int, _Record | None] = {}
+        """By key, where its last request failed, or None if the one before failed elsewhere."""
+
+    def review(self, serving: Sequence[Replica[Any]], probes: list[Any], wanted: int, now: float) -> None:
+        """Shuns and ejects replicas, and adds those that are due a probe to `probes`."""
+        known = self._records
+        self._records = {each: known.get(each) or _Record(each.failed_commands) for each in serving}
+        ended = [self._read(*each) for each in self._records.items()]
+        for replica, record in self._records.items():
+            if record.trial:
+                for outcomes in ended:
+                    record.trial.peers.add(outcomes)
+                self._try(replica, record, probes, wanted, now)
+        for (replica, record), outcomes in zip(self._records.items(), ended, strict=True):
+            if any(outcomes) and not record.trial:
+                self._judge(replica, record, now)
+
+    def _read(self, replica: Replica[Any], record: _Record) -> list[bool]:
+        """Returns whether each request has failed that has ended since the last turn, but for probes.
+
+        A block that an exception ended is the first to account for a failed command. If the program has
+        caught the error inside the block, it is put down to the next that ends.
+        """
+        queue = replica.blocks.outcomes
+        ended = [queue.popleft() for _ in range(len(queue))]
+        before, record.failed_commands = record.failed_commands, replica.failed_commands
+        errors = record.unexplained + record.failed_commands - before
+        outcomes = [False] * len(ended)
+        if errors or self._failed_on or record.trial:
+            outcomes, raised = [], sum(kinds[0] is not None for _, _, kinds in ended)
+            caught = errors - raised if not raised else 0
+            for key, is_probe, kinds in ended:
+                has_failed = errors > 0 and (kinds[0] is not None or caught > 0)
+                errors -= has_failed
+                counts = key is None or self._counts(key, record, has_failed)
+                if not record.trial:
+                    outcomes += [has_failed] * counts
+                elif is_probe and counts:
+                    record.trial.note_probe(has_failed)
+                elif is_probe:
+                    record.trial.ignored += 1
+            # A result may also be read just after its block.
+            errors = min(errors, replica.blocks.count() + (not raised))
+        record.unexplained = errors
+        record.recent.extend(outcomes)
+        return outcomes
+
+    def _counts(self, key: int, record: _Record, has_failed: bool) -> bool:
+        last = self._failed_on.pop(key, record)
+        if has_failed:
+            self._failed_on[key] = record if last is record else None
+            if len(self._failed_on) > _KEPT_KEYS:
+                del self._failed_on[next(iter(self._failed_on))]
+        return last is record or not has_failed
+
+    def _judge(self, replica: Replica[Any], record: _Record, now: float) -> None:
+        """At least half of the replicas stay trusted."""
+        others = [each for each in self._records.values() if each is not record and not each.trial]
+        if 2 * len(others) < len(self._records):
+            return
+        peers, recent = Tally(), list(record.recent)
+        for each in others:
+            peers.add(each.recent)
+        for own in (Tally(len(last), sum(last)) for last in (recent[-size:] for size in _WINDOWS)):
+            if own.rate >= _LEAST_RATE and own.stands_out(peers.rate, _SHUN_AT):
+                replica.is_shunned, record.trial = True, _Trial(own.rate, now + _PROBE_S)
+                return _log.warning(
+                    "%d of the last %d requests have failed on the replica on %s, so it gets few for now",
+                    *(own.failures, own.requests, ", ".join(sorted(replica.hosts))),
+                )
+        return None
+
+    def _try(
+        self, replica: Replica[Any], record: _Record, probes: list[Any], wanted: int, now: float
+    ) -> None:
+        trial = record.trial
+        assert trial
+        own, peers = trial.probes, trial.peers
+        if own.stands_out(peers.cautious_rate, _REPLACE_AT):
+            if sum(not each.ejection for each in self._records) > max(wanted // 2, 1):
+                replica.eject(
+                    f"it failed {own.failures} of {own.requests} requests, while the other replicas failed "
+                    f"{peers.failures} of {peers.requests}"
+                )
+                return
+        elif trial.is_cleared:
+            replica.is_shunned, record.trial = False, None
+            record.recent.clear()
+            _log.warning("the replica on %s fails no more than its peers", ", ".join(sorted(replica.hosts)))
+            return
+        if now >= trial.next_probe_at and trial.may_probe and replica not in probes:
+            trial.next_probe_at, trial.offered = now + _PROBE_S, trial.offered + 1
+            probes.append(replica)
