@@ -27,7 +27,7 @@ _ISOLATED = "unshare --map-root-user --net --mount --uts --ipc --pid --mount-pro
 class Rack:
     hosts: int
     cores: int
-    """Of each host. The command gets those that are left, or shares all if none are."""
+    """Of each host, or 0 to share all. The command gets those that are left, or shares all if none are."""
     slots: int
     gbit: float = 0
     """The most that a host or the command may send, in Gbit/s. 0 is no limit."""
@@ -107,7 +107,8 @@ def _start_agents(hosts: list[_Host], slots: int) -> str:
 def _run(rack: Rack, command: list[str]) -> int:
     cores, controller = sorted(os.sched_getaffinity(0)), _Host(CONTROLLER, "198.18.0.1")
     controller.run(f"mount -t tmpfs tmpfs {_FOLDER}", f"ip link add {INTERFACE} type bridge")
-    hosts = [_add_host(controller, n, cores[n * rack.cores :][: rack.cores]) for n in range(rack.hosts)]
+    shares = [cores[n * rack.cores :][: rack.cores] or cores for n in range(rack.hosts)]
+    hosts = [_add_host(controller, *each) for each in enumerate(shares)]
     names = "127.0.0.1 localhost\n"
     for host in controller, *hosts:
         host.configure(rack.gbit)

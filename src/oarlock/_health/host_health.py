@@ -19,6 +19,7 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Hello, dial
 from oarlock._io.loop import Connection, Loop
+from oarlock._io.outages import tend_links_on
 from oarlock._protocol.health import FROM_MONITOR, TO_RELAY, Ended, Failure, Fault, Grant, HostReport, Stack
 from oarlock._protocol.pace import HostPace
 from oarlock._protocol.spec import Spec
@@ -81,6 +82,7 @@ class HostHealth:
             return self.end(self._spec.store_lost(f"cannot be reached: {error}"))
         self._loop.on_readable(self._notes.fd, self._hear_workers)
         self._loop.every(PING_S, self._tick)
+        tend_links_on(self._loop, PING_S / 2)
         self._report()
 
     def _dial(self, route: str) -> ByteStream:

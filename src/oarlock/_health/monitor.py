@@ -28,6 +28,7 @@ from oarlock._protocol.timing import (
     PING_S,
     SILENCE_S,
     SUSPECT_S,
+    UNHEARD_S,
     RunningClock,
 )
 from oarlock.errors import Cause, HostLost, LinkFailed, StoreLost, WorkerFrozen, WorkerStuck, clip
@@ -179,9 +180,9 @@ class Monitor:
 
     def _judge(self, now: float) -> None:
         self._running.tick(now)
-        controller = Obligation(self._beat_at, SILENCE_S, partial(controller_lost, _SILENT))
+        controller = Obligation(self._beat_at, UNHEARD_S, partial(controller_lost, _SILENT))
         relays = [
-            (Obligation(host.clock.heard_at, SILENCE_S, partial(relay_lost, node, _SILENT)), self._running)
+            (Obligation(host.clock.heard_at, UNHEARD_S, partial(relay_lost, node, _SILENT)), self._running)
             for node, host in self._hosts.items()
         ]
         workers = list(self._worker_heartbeats())

@@ -18,6 +18,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
+from oarlock._io.outages import tend_links_on
 from oarlock._os.reserves import run_through_shortages, spare_descriptors
 from oarlock._protocol.commands import MAX_STREAMS
 from oarlock._protocol.health import (
@@ -65,6 +66,7 @@ class Service:
     def run(self) -> None:
         self._loop.every(PING_S / _TICKS_A_RENEWAL, self._tick)
         tls.follow_on(self._loop)
+        tend_links_on(self._loop, PING_S / 2)
         if not self._spec.direct:
             self._loop.every(1, self._judge_pace)
         run_through_shortages(self._loop.run, "its store", self._run_out)

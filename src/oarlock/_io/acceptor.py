@@ -25,7 +25,9 @@ from oarlock._io.handshake import (
     start_tls,
 )
 from oarlock._io.loop import Loop
+from oarlock._io.outages import tend_links_on
 from oarlock._io.strangers import Strangers
+from oarlock._os.clocks import TICK_S
 from oarlock._os.reserves import HeldDescriptors, is_spare, out_of_descriptors, spare_descriptors
 from oarlock._os.source_filter import filter_sources, remove_filter
 from oarlock._os.tcp_info import tcp_info
@@ -82,6 +84,7 @@ class Acceptor:
         listener.setblocking(False)
         self._resume()
         loop.every(1, lambda: self._drop_older_than(HANDSHAKE_TIMEOUT_S))
+        tend_links_on(loop, TICK_S)
 
     def _resume(self) -> None:
         self._loop.on_readable(self._listener.fileno(), self._accept)

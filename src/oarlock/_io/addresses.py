@@ -30,11 +30,14 @@ Targets: TypeAlias = tuple[Target, ...]
 
 _NAME = re.compile(r"\w[\w.-]*")
 _NUMBERS = re.compile(r"(?:(?:0x[0-9a-f]*|[0-9]+)(?:\.|$))+", re.IGNORECASE)
+_SYN_SENT = 2
 _NOT_HERE = errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT, errno.ENODEV
 NO_ROUTE = errno.EHOSTUNREACH, errno.ENETUNREACH, errno.EHOSTDOWN, errno.ENETDOWN, errno.ENONET, errno.EINVAL
 """These say nothing about the far end, and so count as silence. A blackhole route gives the last."""
 REROUTE_S = 0.1
 """Between tries of an address that has no route."""
+_UNANSWERED_S, _REDIAL_S = 3.2, 0.8
+"""Before Linux 6.5, TCP asks again after 1, 3 and 7 s. So after the first of these, a dial starts anew."""
 _HEAD_START_S = 0.25
 """Of a name's first address over its last."""
 LOOKUP_S = 12.0
@@ -201,6 +204,10 @@ def _start_connecting(family: socket.AddressFamily, target: tuple[Any, ...]) -> 
     return sock
 
 
+def _is_unanswered(sock: socket.socket) -> bool:
+    return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == _SYN_SENT
+
+
 def begin_connecting(address: str) -> socket.socket | None:
     """Never blocks, and so returns None unless the host is one IP address. Raises `OSError` or `Refused`."""
     host, port = split_address(address)
@@ -241,11 +248,18 @@ def connect(address: str, watch: Callable[[], None]) -> socket.socket:
     with noting_failure():
         untried = _permitted(resolve(*split_address(address), watch), "connecting to", _leads_here)
     watch()
-    gap_s = _HEAD_START_S / max(1, len(untried) - 1)
+    gap_s, redial_at = _HEAD_START_S / max(1, len(untried) - 1), time.monotonic() + _UNANSWERED_S
     with contextlib.ExitStack() as losers:
         while untried or racing or (unrouted and not problems):
             if unrouted and not (untried or problems) and time.monotonic() >= again_at:
                 untried, unrouted = unrouted, []
+            if time.monotonic() >= redial_at:
+                redial_at = time.monotonic() + _REDIAL_S
+                for fd in [fd for fd, (sock, _) in racing.items() if _is_unanswered(sock)]:
+                    poller.unregister(fd)
+                    sock, target = racing.pop(fd)
+                    sock.close()
+                    untried.append(target)
             if untried and time.monotonic() >= next_at:
                 with noting_failure(target := untried.pop(0)):
                     sock = losers.enter_context(_start_connecting(*target))

@@ -20,7 +20,16 @@ from typing import NoReturn, Self, TypeAlias, TypeVar
 
 from oarlock._io.addresses import listen_on_loopback, normal_host
 from oarlock._io.frames import encode_header, hangup
-from oarlock._native import SLICE_NS, FrameReader, Tls, read_buffers, read_bytes, slice_ns, write_buffers
+from oarlock._native import (
+    SLICE_NS,
+    FrameReader,
+    Tls,
+    add_link,
+    read_buffers,
+    read_bytes,
+    slice_ns,
+    write_buffers,
+)
 from oarlock._os.clocks import RunningClock
 from oarlock._os.limits import is_from_system, naming_limits
 from oarlock._os.linux import F_GETPIPE_SZ
@@ -77,6 +86,7 @@ class ByteStream:
         self._read_bytes = _SMALL_READ_BYTES
         for fd in fds:
             os.set_blocking(fd, False)
+            add_link(fd)
 
     @classmethod
     def of(cls, sock: socket.socket) -> Self:

@@ -22,6 +22,7 @@ from oarlock._native.last_calls import *
 from oarlock._native.last_flush import *
 from oarlock._native.last_reference import *
 from oarlock._native.open_files import *
+from oarlock._native.outages import *
 from oarlock._native.outbox import *
 from oarlock._native.p2p_ring import *
 from oarlock._native.packing import *

@@ -11,6 +11,8 @@ SUSPECT_S = 0.75
 """After this much silence, a supervisor may turn to its standby."""
 SILENCE_S = 5.0
 """Without a heartbeat for this long, a member is frozen or cut off, and no worker starts a command."""
+UNHEARD_S = SILENCE_S + PING_S
+"""Between two heartbeats that cross a network: the second has `SILENCE_S` from when it was due."""
 STORE_SILENCE_S = SILENCE_S + 3 * PING_S
 """Later than the store's own verdict, so that everyone who can still hear it names the same cause."""
 LINK_SILENCE_S = STORE_SILENCE_S + 3 * PING_S
@@ -35,5 +37,6 @@ DEAD_RELAY_S = KILL_AFTER_S + 2 * PING_S
 
 assert PING_S <= TICK_S, "a running clock does not take the time between pings for a pause"
 assert 4 + 3 * PING_S < SILENCE_S, "a pause of 4 s is survived"
+assert UNHEARD_S + PING_S < STORE_SILENCE_S, "the store's verdict comes before anybody gives up on it"
 assert LINK_SILENCE_S < DEFAULT_STALL_S, "a silent link is blamed before the worker behind it"
 assert END_S + 3 * PING_S + GRANT_S < 10, "the promise has room for a late date and a late look"

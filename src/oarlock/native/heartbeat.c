@@ -2,11 +2,20 @@
 #include "frames.h"
 #include "byte_stream.h"
 #include "last_flush.h"
+#include "outages.h"
 #include "waiting.h"
 #include <errno.h>
 #include <poll.h>
 
 static PyObject *py_now_ns(PyObject *module, ARGUMENTS) { return PyLong_FromLongLong(now_ns()); }
+
+static void sleep_tending(int period_ms) {
+    int64_t until_ms = now_ns() / 1000000 + period_ms;
+    for (int left_ms = period_ms; left_ms > 0; left_ms = until_ms - now_ns() / 1000000) {
+        int next_ms = tend_links(period_ms);
+        poll(NULL, 0, MIN(next_ms, left_ms));
+    }
+}
 
 static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     Buffer words = {0}, exit_at = {0};
@@ -15,7 +24,7 @@ static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     REQUIRE(words.len >= 16 && exit_at.len >= 8);
     _Atomic int64_t *beat_ns = words.buf, *beats = beat_ns + 1;
     PyEval_SaveThread();
-    for (int64_t now; (now = now_ns()) < *(_Atomic int64_t *)exit_at.buf; poll(NULL, 0, period_ms)) {
+    for (int64_t now; (now = now_ns()) < *(_Atomic int64_t *)exit_at.buf; sleep_tending(period_ms)) {
         *beat_ns = now;
         ++*beats;
         /* The kill comes one period before that time. */
@@ -46,11 +55,14 @@ static PyObject *py_ping(PyObject *module, ARGUMENTS) {
         if (size == 1 && is_asked) is_open = send_header(fd, tls, make_header(1, 0, *granted_ns = now, 0, 0));
         else if (size == 1) due_ns = now + period_ms * 1000000;
         else if (!size || errno != EAGAIN) is_open = false;
-        else if (now < due_ns) poll(&link, 1, due_ns == INT64_MAX ? -1 : (due_ns - now) / 1000000 + 1);
-        else
+        else if (now < due_ns) {
+            int next_ms = tend_links(period_ms / 2);
+            poll(&link, 1, MIN(next_ms, (due_ns - now) / 1000000 + 1));
+        } else
             is_open = send_header(fd, tls, make_header(0, *reports, *sent_ns = now, 0, 0)),
             due_ns = INT64_MAX;
     }
+    leave_links();
     PyEval_RestoreThread(thread);
     Py_RETURN_NONE;
 }
