@@ -5,3 +5,35 @@ hardware's limit, and do the machines compute, send or wait in it? One machine o
 The smallest cluster that does has eight hosts of eight cores, a spare host, and a controller.
 
 `benchmarks/main_job/` runs the job, reads every machine's counters, and prints the table.
+
+## Before the speed work (93af1482)
+
+One run, with TLS, on EPYC virtual machines whose traffic goes through tunnels that use their cores. Those are slow: bare TCP from the controller to a
+host carried 0.39 GB/s, and a round trip took 2 ms. Only the controller had the checkpoint. Its disk held 32 GiB, so the file of 128 GiB was 99.9% holes,
+and **no time on disk was measured.** Every byte was still read, hashed, sent and compared. Shares are percentages of all cores, until 90% of the hosts
+had finished: computing / kernel, which includes sending / disk / waiting. What is missing from 100 was stolen by other machines.
+
+| Phase | Took, s | Limit, s | Half / 90% / last host | Hosts | Controller | Waiting for |
+|---|---|---|---|---|---|---|
+| Start | 0.78 | About 0.1 | 0.62 / 0.65 / 0.65 | 2 / 4 / 0 / 93 | 7 / 4 / 1 / 86 | Templates, and round trips |
+| Load | 613 | 355 | 612 / 613 / 613 | 1 / 3 / 0 / 93 | 5 / 17 / 0 / 69 | 155 s for the controller to read the file, and then its link |
+| Worker killed: start | 0.48 | About 0.1 | 0.33 / 0.34 / 0.34 | 4 / 10 / 0 / 82 | 4 / 3 / 0 / 93 | Round trips |
+| Worker killed: load | 36 | 0 | 36 / 36 / 36 | 1 / 1 / 0 / 98 | 5 / 67 / 0 / 27 | The controller, which hashes what the hosts hold |
+| Host silent: start | 6.2 | About 1 | 5.9 / 6.0 / 6.0 | 1 / 1 / 0 / 98 | 1 / 1 / 0 / 98 | The verdict, after 5 s |
+| Host silent: load | 168 | 44 | 168 / 168 / 168 | 1 / 2 / 0 / 93 | 4 / 25 / 0 / 66 | 55 s of hashing, and then one host's 17 GB at 0.15 GB/s |
+| **All, with three first steps** | **826** | **About 400** | | | | |
+
+The limit of a load is its bytes over the bare link's rate. That of a start is a guess from a fork and some tens of round trips, and for a silent host from one second of suspicion.
+
+| Steps, beside 20,000 commands a second | Rows of 8 KiB | Wait, ms | In its sums | Way out and back | A worker ran |
+|---|---|---|---|---|---|
+| The middle tenth | 1.7 | 479 | 462 | 17 | 418 |
+| The slowest of 30 | 8 | 972 | 936 | 36 | 875 |
+
+These links cannot carry a step every 40 ms, so one came every 2 s. The same exchanges on bare sockets in C (`benchmarks/roofline/sockets.py`, 40 steps back to back, not the same
+steps) had medians of 671, 1,120 and 1,252 ms with three settings. So the steps measure the tunnels, and say nothing of Oarlock. Workers spin while they wait, which counts as running.
+
+**There is no tail, and hosts wait for 93% of the time or more.** All hosts finish a load within a second, since they share the controller's link evenly. After a silent host, the last was the spare, which had all the work.
+So the cure is in how they coordinate: send while hashing, never hash what hosts hold, fill a link to one receiver, and do not wait for a verdict to prepare the next session.
+
+My wrong guess was that a cluster would show where a step's time goes. One machine with network namespaces does that better.
