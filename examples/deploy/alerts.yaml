@@ -61,6 +61,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Over 1% of the commands of {{ $labels.session | printf "%q" }} miss their deadlines.'
+      - alert: OarlockCommandsFail
+        expr: >-
+          sum by (session) (rate(oarlock_command_failures_total[5m]))
+          > 0.01 * sum by (session) (rate(oarlock_command_seconds_count[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Over 1% of the commands of {{ $labels.session | printf "%q" }} raise.'
+      - alert: OarlockRequestsWait
+        expr: max by (session) (oarlock_requests_waiting) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: '{{ $value }} requests wait for a replica of {{ $labels.session | printf "%q" }}.'
+      - alert: OarlockStandbysMissing
+        expr: max by (session) (oarlock_standbys_wanted - oarlock_standbys_ready) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.session | printf "%q" }} lacks {{ $value }} of its standbys.'
+      - alert: OarlockUpdateIsBlocked
+        expr: max by (session) (max_over_time(oarlock_update_blocked_seconds[5m])) > 30
+        labels: {severity: warning}
+        annotations:
+          summary: 'Requests have held up an update of {{ $labels.session | printf "%q" }} for over 30 s.'
   - name: oarlock-hosts
     rules:
       - alert: OarlockAgentDown

@@ -150,3 +150,51 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: h2}
             exp_annotations: {summary: 'Saved values take over 90% of their quota on h2.'}
+  - interval: 1m
+    input_series:
+      - {series: 'oarlock_command_failures_total{session="a"}', values: 0+5x20}
+      - {series: 'oarlock_command_seconds_count{session="a"}', values: 0+100x20}
+      - {series: 'oarlock_command_failures_total{session="well"}', values: 0+5x20}
+      - {series: 'oarlock_command_seconds_count{session="well"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: OarlockCommandsFail, eval_time: 5m}
+      - alertname: OarlockCommandsFail
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, session: a}
+            exp_annotations: {summary: 'Over 1% of the commands of "a" raise.'}
+  - interval: 1m
+    input_series:
+      - {series: 'oarlock_requests_waiting{session="a"}', values: 0 0 3 3 3}
+      - {series: 'oarlock_requests_waiting{session="well"}', values: 0 3 0 0 3}
+    alert_rule_test:
+      - {alertname: OarlockRequestsWait, eval_time: 2m}
+      - alertname: OarlockRequestsWait
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: critical, session: a}
+            exp_annotations: {summary: '3 requests wait for a replica of "a".'}
+  - interval: 1m
+    input_series:
+      - {series: 'oarlock_standbys_wanted{session="a"}', values: 2x15}
+      - {series: 'oarlock_standbys_ready{session="a"}', values: 1x15}
+      - {series: 'oarlock_standbys_wanted{session="well"}', values: 2x15}
+      - {series: 'oarlock_standbys_ready{session="well"}', values: 2x9 1x5}
+    alert_rule_test:
+      - {alertname: OarlockStandbysMissing, eval_time: 9m}
+      - alertname: OarlockStandbysMissing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, session: a}
+            exp_annotations: {summary: '"a" lacks 1 of its standbys.'}
+  - interval: 1m
+    input_series:
+      - {series: 'oarlock_update_blocked_seconds{session="a"}', values: 0 0 45 0 0}
+      - {series: 'oarlock_update_blocked_seconds{session="well"}', values: 0 0 5 0 0}
+    alert_rule_test:
+      - {alertname: OarlockUpdateIsBlocked, eval_time: 1m}
+      - alertname: OarlockUpdateIsBlocked
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, session: a}
+            exp_annotations: {summary: 'Requests have held up an update of "a" for over 30 s.'}

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -172,6 +173,36 @@ def test_replicas_and_switches_follow_a_loss_a_replacement_and_a_resize(service)
         service.becomes("switches_total", 3)
     service.becomes("replicas_wanted", None)
     assert service.shown("switches_total") == [3, 3]
+
+
+def test_failing_commands_standbys_versions_waiting_requests_and_a_blocked_update_are_shown(service):
+    def hold(_):
+        assert not is_held.is_set() or go.wait(120)
+
+    is_held, go, version = threading.Event(), threading.Event(), 'v"1"\n\udc80'
+    with (
+        ThreadPoolExecutor(2) as pool,
+        oarlock.Supervisor(lambda session: session, 1, standby=1, **service.options) as supervisor,
+    ):
+        state_of(supervisor)
+        service.becomes("standbys_ready", 1, max)
+        with supervisor.use() as session:
+            with pytest.raises(oarlock.CommandError):
+                session.call(abs, session.call(divmod, 1, 0)).get()
+            service.becomes("command_failures_total", 1)
+            updating = pool.submit(supervisor.update, hold, version=version)
+            until(lambda: min(service.shown("update_blocked_seconds", max)) > 1, 60)
+            is_held.set()
+        until(lambda: supervisor._roster.serving[0].is_updating, 60)
+        request = pool.submit(state_of, supervisor)
+        service.becomes("requests_waiting", 1, max)
+        service.becomes("replicas_open", 0, max)
+        go.set()
+        assert request.result() is session and not updating.result()
+        supervisor.update(bool)
+        service.becomes("version_replicas", 1, max, version='v"1"\n\\udc80')
+        for metric, wanted in ("requests_waiting", 0), ("update_blocked_seconds", 0), ("replicas_open", 1):
+            service.becomes(metric, wanted, max)
 
 
 def test_leaving_a_drained_host_is_a_switch(service):

@@ -104,7 +104,7 @@ class Generation:
         if self.host_list:
             known_hosts.add(self.host_list)
         self.results = Results(spec)
-        self.meter = Meter(spec)
+        self.meter = Meter(spec, self.results.failures.counts)
         for index, reservation in enumerate(self._reservations if self.hosts else ()):
             reservation.reading = partial(self.meter.frame, with_counts=not index)
         self.links = (LocalLink if spec.direct else CommandLinks)(self)

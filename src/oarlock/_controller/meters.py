@@ -38,7 +38,9 @@ class Source(NamedTuple):
 class Meter:
     """That of one generation."""
 
-    def __init__(self, spec: Spec) -> None:
+    def __init__(self, spec: Spec, failures: list[int]) -> None:
+        self._failures = failures
+        """By stream."""
         self.name, self._generation = spec.session_name, spec.generation
         self._peaks: Peaks = {}
         self.sources: Callable[[], list[Source]] = list
@@ -73,7 +75,9 @@ class Meter:
         peak = max(backlog.commands, source.timeline.peak, highest(self._peaks, index, now_s()))
         withdrawals: dict[Withdrawal, int] = {"expired": backlog.expired, "cancelled": backlog.cancelled}
         finished, total_s = source.timeline.histogram()
-        return StreamReading(backlog.commands, backlog.oldest_s, peak, finished, total_s, withdrawals)
+        return StreamReading(
+            backlog.commands, backlog.oldest_s, peak, finished, total_s, withdrawals, self._failures[index]
+        )
 
 
 Ending = Callable[[], tuple[Cause | None, float]]

@@ -5,6 +5,7 @@ A counter is shown from zero, since Prometheus sees no increase in one that firs
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import accumulate
 from types import SimpleNamespace
@@ -15,7 +16,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 
 from oarlock._metrics.totals import PEAK_MINUTES, Totals, highest
 from oarlock._native import LATENCY_BOUNDS_S
-from oarlock._protocol.readings import BUCKETS, Switch, Withdrawal
+from oarlock._protocol.readings import BUCKETS, Replicas, Switch, Withdrawal
 from oarlock.errors import ENDINGS, SessionEnded
 
 _BOUNDS = [*map(str, LATENCY_BOUNDS_S), "+Inf"]
@@ -64,13 +65,35 @@ def serving_families(shown: Mapping[str, Totals], now_s: float) -> Iterator[Metr
             for why in get_args(Switch)
         ),
     )
-    for what, meaning in (("wanted", "should serve"), ("serving", "are set up and alive")):
-        rows = (
-            (name, sum(getattr(replicas, what) for replicas in each.replicas.values()))
-            for name, each in shown.items()
-            if each.replicas
-        )
-        yield family(f"replicas_{what}", f"A supervisor's sessions that {meaning}.", "session", rows)
+    yield from _of_supervisors(
+        {name: [*each.replicas.values()] for name, each in shown.items() if each.replicas}
+    )
+
+
+def _of_supervisors(shown: Mapping[str, list[Replicas]]) -> Iterator[Metric]:
+    for metric, field, meaning in (
+        ("replicas_wanted", "wanted", "A supervisor's sessions that should serve."),
+        ("replicas_serving", "serving", "A supervisor's sessions that are set up and alive."),
+        ("replicas_open", "open", "A supervisor's sessions that new requests go to."),
+        ("standbys_wanted", "standbys_wanted", "A supervisor's sessions that should stand by."),
+        ("standbys_ready", "standbys", "A supervisor's sessions that could take over at once."),
+        ("requests_waiting", "waiting", "Calls of use() that wait for a session."),
+        (
+            "update_blocked_seconds",
+            "blocked_s",
+            "For how long requests have held an update up on one session.",
+        ),
+    ):
+        combine: Any = max if field == "blocked_s" else sum
+        rows = ((name, combine(getattr(each, field) for each in shown[name])) for name in shown)
+        yield family(metric, meaning, "session", rows)
+    versions = {name: sum((Counter(each.versions) for each in shown[name]), Counter[str]()) for name in shown}
+    yield family(
+        "version_replicas",
+        "A supervisor's replicas that have this version.",
+        "session version",
+        ((name, *each) for name in shown for each in versions[name].items()),
+    )
 
 
 def _of_streams(shown: Mapping[str, Totals], now_s: float) -> Iterator[Metric]:
@@ -102,6 +125,12 @@ def _of_streams(shown: Mapping[str, Totals], now_s: float) -> Iterator[Metric]:
             for name, stream, each in streams
             for why in get_args(Withdrawal)
         ),
+    )
+    yield family(
+        "command_failures_total",
+        "Commands that raised. One that only used a failed result does not count.",
+        "session stream",
+        ((name, stream, each.failures.get(stream, 0)) for name, stream, each in streams),
     )
     latency = HistogramMetricFamily(
         "oarlock_command_seconds",

@@ -48,6 +48,7 @@ class Totals(NamedTuple):
     finished: Mapping[tuple[int, int], int] = {}
     total_s: Mapping[int, float] = {}
     withdrawals: Mapping[tuple[int, str], int] = {}
+    failures: Mapping[int, int] = {}
     switches: Mapping[str, int] = {}
     endings: Mapping[str, int] = {}
     backlog: Mapping[int, int] = {}
@@ -64,6 +65,7 @@ class Totals(NamedTuple):
             finished={(i, bucket): n for i, each in streams for bucket, n in enumerate(each.finished) if n},
             total_s={i: each.total_s for i, each in streams},
             withdrawals={(i, why): n for i, each in streams for why, n in each.withdrawals.items()},
+            failures={i: each.failures for i, each in streams},
             switches={reading.switch: 1} if reading.switch else {},
             backlog={i: each.backlog for i, each in streams},
             oldest_s={i: each.oldest_s for i, each in streams},

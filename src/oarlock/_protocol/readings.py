@@ -24,6 +24,7 @@ class StreamReading(Struct, frozen=True, array_like=True):
     total_s: float
     """These two are a `Timeline`'s histogram."""
     withdrawals: dict[Withdrawal, int]
+    failures: int = 0
 
 
 class Replicas(Struct, frozen=True, array_like=True):
@@ -33,6 +34,15 @@ class Replicas(Struct, frozen=True, array_like=True):
     serving: int
     read_at_s: float
     """On the controller's clock."""
+    open: int = 0
+    """Those that new requests go to."""
+    standbys_wanted: int = 0
+    standbys: int = 0
+    waiting: int = 0
+    blocked_s: float = 0
+    """For how long an update has waited for one session's requests."""
+    versions: dict[str, int] = {}
+    """How many replicas have each."""
 
 
 class Label(Struct, frozen=True):

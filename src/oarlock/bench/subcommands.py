@@ -39,6 +39,7 @@ from .options import (
     report,
 )
 from .recover import recover as run_recover
+from .replicas import replicas
 from .serve import serve as run_serve
 
 app = typer.Typer(
@@ -70,6 +71,7 @@ def serve(
 
 
 app.command()(burst)
+app.command()(replicas)
 
 
 @app.command()

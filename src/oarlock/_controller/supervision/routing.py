@@ -65,6 +65,11 @@ class Router(Generic[_T]):
         self.probes: list[Replica[_T]] = []
         """Shunned replicas that are each owed one request, whatever its key."""
 
+    @property
+    def replicas(self) -> list[Replica[_T]]:
+        """Those that get requests, other than probes."""
+        return self._table.replicas
+
     def publish(self, replicas: Sequence[Replica[_T]]) -> None:
         self._open = replicas
         if (best := preferred(replicas)) != self._table.replicas:

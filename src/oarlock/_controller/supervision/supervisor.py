@@ -15,6 +15,7 @@ import os
 import secrets
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator
 from functools import partial
 from types import TracebackType
@@ -141,8 +142,23 @@ class Supervisor(Generic[_T]):
         """For the metrics, on any thread. One that has not been used, or is closed, wants none."""
         if not hasattr(self, "_scheduler") or not self._scheduler.thread or self._builder.is_closed:
             return None
-        alive = sum(not each.session._generation.cause for each in self._roster.serving)
-        return Replicas(self._id, self._roster.replicas_wanted, alive, time.monotonic())
+        roster, scheduler, now = self._roster, self._scheduler, time.monotonic()
+        serving, standbys = (
+            [each for each in sessions if not (each.session._generation.cause or each.ejection)]
+            for sessions in (roster.serving, roster.standbys)
+        )
+        return Replicas(
+            self._id,
+            roster.replicas_wanted,
+            len(serving),
+            now,
+            open=len({*roster.router.replicas}.intersection(serving)),
+            standbys_wanted=roster._standbys_wanted,
+            standbys=len(standbys),
+            waiting=sum(bool(each.gate and each.is_waiting) for each in scheduler.waiters),
+            blocked_s=scheduler.updater.blocked_s(now),
+            versions=dict(Counter(e.update.version for e in serving if e.update and e.update.version)),
+        )
 
     def resize(self, n: int) -> None:
         """Sets how many replicas should serve, and returns at once. Those that go finish their blocks."""
