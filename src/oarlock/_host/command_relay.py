@@ -9,7 +9,6 @@ Replies share one link. So while several streams are at work, each may have only
 
 from __future__ import annotations
 
-import contextlib
 import os
 import socket
 import sys
@@ -20,12 +19,13 @@ from oarlock._health.status_table import CORES, FED_NS, IS_STOLEN, REPLIES_OWED_
 from oarlock._host import cpu_load
 from oarlock._host.processes import Forwarder
 from oarlock._host.reply_window import ReplyWindow
-from oarlock._io.byte_stream import ByteStream, pipe_pair, tcp_pair
+from oarlock._io.byte_stream import ByteStream, broken, pipe_pair, tcp_pair
 from oarlock._io.channel import Channel
 from oarlock._io.chunks import narrow
-from oarlock._io.frames import HEADER_BYTES, first_frame, pack
+from oarlock._io.frames import pack
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Connection, Loop
+from oarlock._native import BatchReader, Ring
 from oarlock._os.limits import exhaustion
 from oarlock._os.reserves import has_address_space
 from oarlock._os.tcp_info import tcp_info
@@ -36,6 +36,7 @@ from oarlock._queues.memory import Load, QueueMemory, create_queue_file
 from oarlock._queues.replies import ChannelReplies, RingReplies
 from oarlock.errors import ChannelError, CorruptFrame
 
+_CROWDED = Load.CROWDED
 _READ_BYTES = 1 << 20
 _MAX_UNSENT_BYTES = 4 << 20
 """Past this, replies wait on the workers until the controller has read more."""
@@ -51,13 +52,20 @@ def _one_way_tcp_pair() -> tuple[ByteStream, ByteStream]:
     return near, ByteStream([far_in.fds.pop(), far_out.fds.pop()])
 
 
+class _NotOpened(Exception):
+    """Keeps a failure to open a stream apart from one of the link."""
+
+    def __init__(self, error: OSError) -> None:
+        self.error = error
+
+
 class _Stream:
     """One stream's queues to this host's workers: shared rings, or a pipe or socket for each."""
 
     def __init__(self, loop: Loop, spec: Spec, table: StatusTable, queue_file: int, index: int) -> None:
         self._loop, self._transport = loop, spec.transport
         memory, self.done = QueueMemory(queue_file, table.node.count, index), table.done(0, index)
-        self._ring, self.load = memory.command_ring().ring, memory.load
+        self.ring, self.load = memory.command_ring().ring, memory.load
         self._channels: list[Channel] = []
         self._workers: list[Connection] = []
         self.acknowledged = [0] * table.node.count
@@ -80,14 +88,9 @@ class _Stream:
         worker.set_reading(False)
         return theirs
 
-    def write(self, data: memoryview) -> None:
-        if self._workers:
-            copy = bytes(data)
-            for worker in self._workers:
-                worker.post(copy)
-        else:
-            self._ring.write(data)
-            self._ring.wake()
+    def write_to_channels(self, data: bytes) -> None:
+        for worker in self._workers:
+            worker.post(data)
 
 
 class CommandRelay:
@@ -98,14 +101,15 @@ class CommandRelay:
     ) -> None:
         self._loop, self._spec, self._table, self._on_fault = loop, spec, table, on_fault
         self._file, self._doorbell = create_queue_file(table.node.count), os.eventfd(0, os.EFD_NONBLOCK)
-        self._streams = {0: _Stream(loop, spec, table, self._file, 0)}
+        self._streams: dict[int, _Stream] = {}
+        self._sinks: list[Ring | Callable[[bytes], object] | None] = [None] * MAX_STREAMS
+        self._open(0)
         self._controller = Connection(loop, Channel(link), lambda _: None, self._lose_controller)
         self._controller.on_drained = self.gather
         self._controller.set_reading(False)
         self._inboxes: Mapping[int, Forwarder] = {}
-        self._buffer, self._header = memoryview(b""), b""
-        self._batch_index = self._batch_left_bytes = 0
-        self._received_bytes, info = 0, tcp_info(link.read_fd)
+        self._link, self._batches = link, BatchReader(table.head[FED_NS:])
+        info = tcp_info(link.read_fd)
         self._window = ReplyWindow(info.least_round_trip_us if info else 0)
         self._is_receiving = False
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
@@ -114,9 +118,14 @@ class CommandRelay:
         self.cpu = cpu_load.CpuLoad(len(spec.sharing_cores(table.node)))
         self._show_load()
 
+    def _open(self, index: int) -> _Stream:
+        stream = self._streams[index] = _Stream(self._loop, self._spec, self._table, self._file, index)
+        self._sinks[index] = stream.ring if self._spec.transport == "auto" else stream.write_to_channels
+        return stream
+
     def greet(self, store_port: int, status_table_fd: int) -> None:
         """Sends the controller the first message, with the shared memory if it can use that."""
-        launched, link = pack(Launched(store_port)), self._controller.channel.stream
+        launched, link = pack(Launched(store_port)), self._link
         if self._spec.direct:
             with socket.socket(fileno=os.dup(link.write_fd)) as sock:
                 socket.send_fds(sock, [launched], [status_table_fd, self._file, self._doorbell])
@@ -129,8 +138,8 @@ class CommandRelay:
 
     def start(self, inboxes: Mapping[int, Forwarder]) -> None:
         """Once every worker is connected. `inboxes` reach the workers, by rank."""
-        self._inboxes, self._buffer = inboxes, memoryview(bytearray(_READ_BYTES))
-        self._loop.on_readable(self._controller.channel.stream.read_fd, self._read_commands)
+        self._inboxes = inboxes
+        self._loop.on_readable(self._link.read_fd, self._read_commands)
         if not self._spec.direct:
             self._loop.on_readable(self._doorbell, self._answer_doorbell)
         self._loop.every(cpu_load.PERIOD_S, self._show_load)
@@ -155,56 +164,44 @@ class CommandRelay:
         )
 
     def tell_controller(self, message: object) -> None:
-        self._post([], message)
-
-    def _post(self, replies: list[Any], message: object) -> None:
         self._window.note_message(len(frame := pack(message)))
-        self._controller.post([*replies, frame])
+        self._controller.post(frame)
 
     def _read_commands(self) -> None:
+        link = self._link
         try:
-            if (count := self._controller.channel.stream.read_into((self._buffer,))) == 0:
+            try:
+                if self._stopped:
+                    count = len(data) if (data := link.read()) is not None else None
+                else:
+                    count = self._batches.pass_batches_on(
+                        link.read_fd, link.tls, self._sinks, self._take_header
+                    )
+            except OSError as error:
+                raise broken(error) from None
+            if count == 0:
                 raise ChannelError("the controller closed it")
             self._is_receiving = count is None
-            if count and not self._stopped:
-                self._fan_out(self._buffer[:count])
         except ChannelError as error:
             self._controller.close()
             self._lose_controller(error)
-        except OSError as error:
+        except _NotOpened as failure:
             self.stop()
-            if exhaustion(error):
-                raise
-            self._on_fault(f"could not open a stream: {error}")
+            if exhaustion(failure.error):
+                raise failure.error from None
+            self._on_fault(f"could not open a stream: {failure.error}")
 
-    def _fan_out(self, data: memoryview) -> None:
-        """Passes each batch on as it arrives."""
-        while data:
-            if self._batch_left_bytes:
-                taken = data[: self._batch_left_bytes]
-                self._batch_left_bytes -= len(taken)
-                self._received_bytes += len(taken)
-                self._table.head[FED_NS + self._batch_index] = now_ns()
-                self._streams[self._batch_index].write(taken)
-            else:
-                taken = data[: HEADER_BYTES - len(self._header)]
-                self._header += taken
-                if len(self._header) == HEADER_BYTES:
-                    self._take_header()
-            data = data[len(taken) :]
-
-    def _take_header(self) -> None:
-        (kind, index, size_bytes, _), self._header = first_frame(self._header), b""
+    def _take_header(self, kind: int, index: int, size_bytes: int) -> None:
         if kind == RECEIPT:
             return self._take_receipt(size_bytes)
         if kind != BATCH or index >= MAX_STREAMS:
             raise CorruptFrame("a batch of commands has a bad header")
-        if index not in self._streams:
-            stream = self._streams[index] = _Stream(self._loop, self._spec, self._table, self._file, index)
+        try:
+            stream = self._open(index)
             for rank in self._table.node.ranks:
                 self._inboxes[rank].forward(Hello("stream", body=bytes([index])), stream.connect_worker())
-        self._batch_index, self._batch_left_bytes = index, size_bytes
-        self._received_bytes += HEADER_BYTES
+        except OSError as error:
+            raise _NotOpened(error) from None
 
     def _take_receipt(self, read_bytes: int) -> None:
         self._window.take_receipt(read_bytes, now_s())
@@ -222,49 +219,51 @@ class CommandRelay:
         self._on_fault(f"lost its link with the controller: {error}")
 
     def _answer_doorbell(self) -> None:
-        with contextlib.suppress(BlockingIOError):
+        try:  # noqa: SIM105  `suppress` is three more calls, which are cold in a step.
             os.eventfd_read(self._doorbell)
+        except BlockingIOError:
+            pass
         self.gather()
 
     def gather(self) -> None:
         """Sends new replies and an acknowledgement. Due at every ping, so that the link is never silent."""
         self._table.head[REPLIES_OWED_NS] = 0
-        if self._stopped or self._spec.direct or self.is_backed_up:
+        if self._stopped or self._spec.direct or (self._controller.channel.unsent and self.is_backed_up):
             return
         parts: list[Any] = []
-        done = {index: stream.done.values() for index, stream in self._streams.items()}
+        taken, done, moved, owing, streams = [], {}, {}, list[int](), self._streams
+        for index, stream in streams.items():
+            done[index] = stream.done.values()
         try:
-            for index, stream in self._streams.items():
-                was_cut = stream.replies.is_cut
-                replies, done[index] = stream.replies.peek(done[index], self._room_for(index))
+            for index, stream in streams.items():
+                queue, room_bytes = stream.replies, self._room_for(index) if len(streams) > 1 else sys.maxsize
+                was_cut = queue.is_cut
+                replies, done[index] = queue.peek(done[index], room_bytes)
                 if replies:
                     parts += replies
-                    self._window.note_replies(index, sum(map(len, replies)), now_s())
-                if was_cut and not stream.replies.is_cut:
+                    taken.append((index, replies))
+                if was_cut and not queue.is_cut:
                     os.eventfd_write(self._doorbell, 1)  # For the replies that have come meanwhile.
-                for channel, since_ns in stream.replies.late.items():
+                for channel, since_ns in queue.late.items():
                     self._await_reply(channel.stream.read_fd, since_ns)
+                owing += queue.owes_news
         except ChannelError as error:
             self.stop()
             return self._on_fault(f"could not read a worker's reply: {error}")
-        is_crowded = self.cpu.load is Load.CROWDED
-        self._post(parts, Ack(self._take_moved(done), self._received_bytes, is_crowded, self._is_receiving))
-        self._is_receiving = False
-        for stream in self._streams.values() if parts else ():
-            stream.replies.release()
-
-    def _take_moved(self, done: dict[int, list[int]]) -> dict[int, list[int]]:
-        moved, owing = (
-            {},
-            [worker for stream in self._streams.values() for worker in stream.replies.owes_news],
-        )
-        for index, stream in self._streams.items():
+        for index, stream in streams.items():
             last = done[index].copy()
             for worker in owing:
                 last[worker] = stream.acknowledged[worker]
             if last != stream.acknowledged:
                 moved[index], stream.acknowledged, stream.moved_ns = last, last, now_ns()
-        return moved
+        ack = pack(Ack(moved, self._batches.received_bytes, self.cpu.load is _CROWDED, self._is_receiving))
+        self._controller.post([*parts, ack])
+        # The rest can wait until the answer has left.
+        self._is_receiving = False
+        for index, replies in taken:
+            self._window.note_replies(index, sum(map(len, replies)), now_s())
+            streams[index].replies.release()
+        self._window.note_message(len(ack))
 
     def _await_reply(self, fd: int, since_ns: int) -> None:
         def gather_once() -> None:

@@ -46,16 +46,9 @@ class Channel:
             self.stream.wait_writable(watch)
             done = self.flush()
 
-    def receive(self, scratch: memoryview | None = None) -> list[Frame]:
-        """The frames that one read completes, perhaps none. Raises `ChannelError` on a hangup.
-
-        Reading into `scratch` spares a large frame two reads and the faults of fresh pages.
-        """
-        data: bytes | memoryview | None
-        if scratch is None:
-            data = self.stream.read()
-        else:
-            data = None if (count := self.stream.read_into((scratch,))) is None else scratch[:count]
+    def receive(self) -> list[Frame]:
+        """The frames that one read completes, perhaps none. Raises `ChannelError` on a hangup."""
+        data = self.stream.read()
         if data is None:
             return []
         if not data:

@@ -16,3 +16,13 @@ class FrameReader:
     def __new__(cls, limit_bytes: int, into: memoryview = ..., number: int = ..., /) -> FrameReader: ...
     def read(self, fd: int, tls: Tls | None, /) -> bool | None:
         """One read. Returns whether the frame is complete and verified, or None after a hangup."""
+
+class LinkReader:
+    """Reads all of a link's frames. A large payload goes straight into its `bytearray`."""
+
+    received_bytes: int
+    partial_bytes: int
+    """How much has come of a frame that is not whole."""
+    def __new__(cls, limit_bytes: int, /) -> LinkReader: ...
+    def receive(self, fd: int, tls: Tls | None, /) -> Frames | None:
+        """The verified frames that have come, perhaps none, or None after a hangup. Never blocks."""

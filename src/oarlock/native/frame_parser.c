@@ -5,6 +5,7 @@
 #include "byte_stream.h"
 #include "crc.h"
 #include "frames.h"
+#include "objects.h"
 #include <structmember.h>
 
 enum { WRITABLE_BYTES = 4096 };
@@ -66,20 +67,25 @@ PyObject *raise_corrupt(Parsed parsed, const Header *header, Expected expected) 
                         parsed == BAD_HEADER ? "header" : "payload");
 }
 
-PyObject *take_bytes(Cursor *c, const Header *h) {
+static PyObject *room_for(const Header *h, char **to) {
     bool large = h->kind && h->length >= WRITABLE_BYTES;
     PyObject *payload = (large ? PyByteArray_FromStringAndSize : PyBytes_FromStringAndSize)(NULL, h->length);
-    if (!payload) return NULL;
-    char *to = large ? PyByteArray_AS_STRING(payload) : PyBytes_AS_STRING(payload);
-    PyThreadState *thread = release_gil(h->length);
-    Parsed parsed = take_payload(c, h, to, AT_ONCE);
-    retake_gil(thread);
-    if (parsed != COMPLETE) return Py_DECREF(payload), raise_corrupt(parsed, h, (Expected){0});
+    if (payload) *to = large ? PyByteArray_AS_STRING(payload) : PyBytes_AS_STRING(payload);
     return payload;
 }
 
-static PyObject *take_frame(Cursor *c, Header *h) {
-    PyObject *payload = take_bytes(c, h);
+PyObject *take_bytes(Cursor *c, const Header *h) {
+    char *to;
+    PyObject *payload = room_for(h, &to);
+    if (!payload) return NULL;
+    PyThreadState *thread = release_gil(h->length);
+    Parsed parsed = take_payload(c, h, to, AT_ONCE);
+    retake_gil(thread);
+    return parsed == COMPLETE ? payload : (Py_DECREF(payload), raise_corrupt(parsed, h, (Expected){0}));
+}
+
+/* Takes over `payload`, which may be NULL. */
+static PyObject *as_frame(const Header *h, PyObject *payload) {
     if (!payload) return NULL;
     PyObject *fields[] = {PyLong_FromLong(h->kind), PyLong_FromUnsignedLong(h->detail),
                           PyLong_FromUnsignedLongLong(h->number), payload};
@@ -96,7 +102,8 @@ PyObject *take_frames(Cursor *c, uint64_t end, uint64_t enough, uint64_t limit, 
         Cursor next = *c;
         Parsed parsed = take_header(&next, &h, any);
         if (parsed == COMPLETE && h.length > end - next.at) return *lacking = sizeof h + h.length, frames;
-        PyObject *frame = parsed == COMPLETE ? take_frame(&next, &h) : raise_corrupt(parsed, &h, any);
+        PyObject *frame =
+            parsed == COMPLETE ? as_frame(&h, take_bytes(&next, &h)) : raise_corrupt(parsed, &h, any);
         if (frame && !PyList_Append(frames, frame)) *c = next;
         else Py_CLEAR(frames);
         Py_XDECREF(frame);
@@ -172,7 +179,102 @@ static PyTypeObject FrameReaderType = {.tp_name = "oarlock._native.FrameReader",
                                        .tp_methods = methods,
                                        .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
 
+typedef struct {
+    PyObject_HEAD
+    Expected expected;
+    Progress progress; /* Of a frame that has come in part. */
+    PyObject *payload;
+    char *to;
+    unsigned long long received_bytes;
+    bool closed; /* While a read is under way, and for good once one has failed. */
+} LinkReader;
+
+enum { GLANCE_BYTES = 32 << 10, TURN_BYTES = 512 << 10 };
+
+/* One short read, which keeps the GIL. The frame that it cuts is left in `progress`. */
+static Parsed glance(LinkReader *self, int fd, Tls *tls, PyObject *frames) {
+    char bytes[GLANCE_BYTES];
+    ssize_t count = read_link(fd, tls, &(struct iovec){bytes, sizeof bytes}, 1);
+    if (count <= 0) return !count ? HUNG_UP : errno == EAGAIN || errno == EINTR ? INCOMPLETE : IO_FAILED;
+    self->received_bytes += count;
+    Cursor c = {bytes, SIZE_MAX};
+    Owned *whole = take_frames(&c, count, count, self->expected.most, &(size_t){0});
+    if (!whole || PyList_SetSlice(frames, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, whole)) return IO_FAILED;
+    Progress *progress = &self->progress;
+    *progress = (Progress){.moved = count - c.at};
+    copy_at(&c, &progress->header, MIN(progress->moved, sizeof(Header)), false, NULL);
+    if (progress->moved > sizeof(Header)) {
+        if (!(self->payload = room_for(&progress->header, &self->to))) return IO_FAILED;
+        copy_at(&c, self->to, count - c.at, false, &progress->sum);
+    }
+    return count == sizeof bytes ? COMPLETE : INCOMPLETE;
+}
+
+/* One read, straight into the payload of the frame that was cut. */
+static Parsed read_on(LinkReader *self, int fd, Tls *tls, PyObject *frames) {
+    Progress *progress = &self->progress;
+    size_t before = progress->moved;
+    if (before == sizeof(Header) && !self->payload &&
+        !(self->payload = room_for(&progress->header, &self->to)))
+        return IO_FAILED;
+    PyThreadState *thread = PyEval_SaveThread();
+    Parsed parsed = receive_frame(fd, tls, progress, self->expected, self->to);
+    PyEval_RestoreThread(thread);
+    self->received_bytes += progress->moved - before;
+    if (parsed != COMPLETE) return parsed;
+    Owned *frame = as_frame(&progress->header, self->payload ?: room_for(&progress->header, &self->to));
+    self->payload = NULL, progress->moved = 0;
+    return frame && !PyList_Append(frames, frame) ? COMPLETE : IO_FAILED;
+}
+
+static PyObject *py_receive(LinkReader *self, ARGUMENTS) {
+    int fd;
+    Tls *tls;
+    PARSE("dt", &fd, &tls);
+    REQUIRE(!self->closed);
+    Owned *frames = PyList_New(0);
+    if (!frames) return NULL;
+    self->closed = true;
+    Parsed parsed = COMPLETE; /* Here that means that there may be more. */
+    for (uint64_t stop = self->received_bytes + TURN_BYTES;
+         parsed == COMPLETE && self->received_bytes < stop;)
+        parsed = (self->progress.moved ? read_on : glance)(self, fd, tls, frames);
+    if (PyErr_Occurred()) return NULL;
+    /* The next read finds the end again, so what came before it is not lost. */
+    bool has_ended = parsed == HUNG_UP || parsed == IO_FAILED;
+    if (parsed == COMPLETE || parsed == INCOMPLETE || (has_ended && PyList_GET_SIZE(frames)))
+        return self->closed = false, Py_NewRef(frames);
+    if (parsed == HUNG_UP) Py_RETURN_NONE;
+    if (parsed == IO_FAILED) return PyErr_SetFromErrno(PyExc_OSError);
+    return raise_corrupt(parsed, &self->progress.header, self->expected);
+}
+
+static PyObject *create_link_reader(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    LinkReader *self = (LinkReader *)type->tp_alloc(type, 0);
+    if (self && !PyArg_ParseTuple(args, "K", &self->expected.most)) Py_CLEAR(self);
+    return (PyObject *)self;
+}
+
+static void destroy_link_reader(LinkReader *self) {
+    Py_XDECREF(self->payload);
+    PyObject_Free(self);
+}
+
+static PyMemberDef link_members[] = {
+    {"received_bytes", T_ULONGLONG, offsetof(LinkReader, received_bytes), READONLY},
+    {"partial_bytes", T_PYSSIZET, offsetof(LinkReader, progress.moved), READONLY},
+    {NULL}};
+static PyMethodDef link_methods[] = {EXPORT(receive), {NULL}};
+static PyTypeObject LinkReaderType = {.tp_name = "oarlock._native.LinkReader",
+                                      .tp_basicsize = sizeof(LinkReader),
+                                      .tp_new = create_link_reader,
+                                      .tp_dealloc = (destructor)destroy_link_reader,
+                                      .tp_members = link_members,
+                                      .tp_methods = link_methods,
+                                      .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
+
 static PyMethodDef functions[] = {EXPORT(split), {NULL}};
 ON_IMPORT(module) {
-    return PyModule_AddFunctions(module, functions) || PyModule_AddType(module, &FrameReaderType);
+    return PyModule_AddFunctions(module, functions) || PyModule_AddType(module, &FrameReaderType) ||
+           PyModule_AddType(module, &LinkReaderType);
 }

@@ -40,7 +40,7 @@ static void read_ahead(Cursor c, size_t size) {
 #if defined(__x86_64__)
 __attribute__((target("prfchw")))
 #endif
-static void wrote(Ring *self, Cursor *c) {
+void wrote(Ring *self, Cursor *c) {
     publish(counter(self->counters, 0), self->position = c->at);
     for (size_t ahead = 256; ahead < 384; ahead += 64)
         __builtin_prefetch(c->data + (c->at + ahead) % c->capacity, 1);
@@ -223,12 +223,19 @@ static PyObject *py_wait(Ring *self, ARGUMENTS) {
     return PyBool_FromLong(ready);
 }
 
-static PyObject *py_wake(Ring *self, ARGUMENTS) {
-    REQUIRE(self->counters.stride >= 128);
+static void wake(Ring *self) {
     wake_mark(self)->value = self->position;
     if (wake_mark(self)->futex & POLLING) *waking(self) = self->position;
     wake_sleepers(wake_mark(self), POLLING);
-    Py_RETURN_NONE;
+}
+
+void wake_for_news(Ring *self) {
+    if (self->counters.stride >= 128 && wake_mark(self)->value != self->position) wake(self);
+}
+
+static PyObject *py_wake(Ring *self, ARGUMENTS) {
+    REQUIRE(self->counters.stride >= 128);
+    return wake(self), Py_NewRef(Py_None);
 }
 
 static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) {

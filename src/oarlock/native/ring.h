@@ -13,6 +13,9 @@ typedef struct {
 extern PyTypeObject RingType;
 
 Cursor cursor(Ring *ring);
+/* For a writer: shows readers all that is before `to`; wakes those that poll, if there is anything new. */
+void wrote(Ring *ring, Cursor *to);
+void wake_for_news(Ring *ring);
 /* For a reader: has `seen` show what has come, unless it shows `enough` bytes already. */
 void look_for_more(Ring *ring, size_t enough);
 /* The header of a frame that is whole before `seen`, with `payload` at its payload. Then `consumed` is due.

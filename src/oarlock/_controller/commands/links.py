@@ -2,41 +2,49 @@
 
 All streams share the links. A batch is one stream's commands, behind a header that says whose they are.
 
-Ctrl-C may land in a flush: as a Python function starts, after a native call, or as a loop turns. So each step
-that changes anything is a run of statements with none of those between, and the next flush goes on from it.
+Commands that nobody waits for are held back, since each batch wakes every relay and worker. A flush is one
+native step, so Ctrl-C cannot cut it short.
 """
 
 from __future__ import annotations
 
 import contextlib
+import operator
+import os
 import threading
+from array import array
 from collections.abc import Callable
+from time import monotonic
 from typing import Protocol
 
-from oarlock._codec.values import allocate
 from oarlock._compat.threads import holding
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for
 from oarlock._controller.health import ControllerHealth
-from oarlock._io.byte_stream import ByteStream, Inbound, Watch, read_frame
+from oarlock._io.byte_stream import ByteStream, Inbound, Watch, broken, read_frame
 from oarlock._io.channel import Channel
-from oarlock._io.frames import HEADER_BYTES, MESSAGE, Frame, encode, unpack
+from oarlock._io.frames import MAX_PAYLOAD_BYTES, MESSAGE, Frame, encode, hangup, unpack
 from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
+from oarlock._native import LinkReader, Tls, open_timer, set_timer, write_batches
 from oarlock._os.locks import interruptible
-from oarlock._protocol.commands import BATCH, FROM_RELAY, RECEIPT, REPLY_CHUNK_BYTES, TURN_BYTES, Ack
+from oarlock._protocol.commands import FREE, FROM_RELAY, RECEIPT, SEND, TURN_BYTES, Ack
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S, SUSPECT_S, RunningClock, now_s
 from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded, StoreLost
 
-_BATCH_S, _CROWDED_BATCH_S = 0.001, 0.005
+_BATCH_NS, _CROWDED_BATCH_NS = 1_000_000, 5_000_000
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
+_BEHIND_A_FETCH_S = 0.025
+"""The same for plain sends that could not start anyway, since a result from all workers is due before them.
+A batch would only wake each relay, which takes a core from the workers in the middle of a step."""
+_kind_of, _PLAIN_KINDS = operator.itemgetter(slice(3, 4)), {bytes([SEND]), bytes([FREE])}
+_FOLLOWED_WITHIN_S = 0.0003
+"""A lone command leaves at once, unless the last was followed so soon by a flush of more, as by a fetch."""
 _LONE_RECEIPT_BYTES = 16 << 20
 """A session's only stream waits for no receipt, so one just lets the relay forget what it has sent."""
-_JOIN_BYTES, _JOIN_FRAMES = 1 << 15, 200
-"""A batch of more bytes in fewer frames is written from them, since copying it would cost more."""
 _JOINS_S = 3.0
 """A start that one host has failed waits so long to learn which others can reach the store."""
 _SUSPECT_S = 2 * SUSPECT_S
@@ -72,14 +80,14 @@ def lost_link(node: Node, problem: str) -> Cause:
 
 class _Host:
     def __init__(self, node: Node, channel: Channel, health: ControllerHealth) -> None:
-        self.node, self.channel = node, channel
-        self.open, self.is_crowded = True, False
+        self.node, self.channel, self.open = node, channel, True
+        self.reader, self.is_crowded = LinkReader(MAX_PAYLOAD_BYTES), False
+        self.is_draining = False
+        """Whether the loop writes its unsent bytes as the link takes them."""
         self.launched_at, self.has_joined = now_s(), False
         """A relay acknowledges nothing until it has reached the store."""
         self.missed_store: Cause | None = None
-        self.posted_bytes = self.acknowledged_bytes = self.receipted_bytes = 0
-        self.written_bytes: int | None = None
-        """Of the batches in hand, between writing what fits and queueing the rest."""
+        self.acknowledged_bytes = self.receipted_bytes = 0
         silent = lost_link(node, f"no bytes got through for {LINK_SILENCE_S:g} s")
         self.owes_bytes, self.owes_ack = health.expect(silent), health.expect(silent)
         """The first always runs, and the second while posted bytes are not acknowledged."""
@@ -94,16 +102,18 @@ class CommandLinks:
     def __init__(self, owner: Owner) -> None:
         self._owner = owner
         self._hosts: list[_Host] = []
-        self._scratch = allocate(REPLY_CHUNK_BYTES)
+        self._outlets: tuple[tuple[int, Tls | None, bytearray], ...] = ()
+        """Of the open hosts, for `write_batches`."""
         self._pending: dict[int, list[bytes]] = {}
         """By stream. Replaced, and never changed."""
-        self._in_hand: list[bytes] = []
-        """Batches that have been taken, and that some host may not have been posted yet."""
-        self._taken_bytes = 0
+        self._posted_bytes = array("q", [0])
         self._receipt_bytes = _LONE_RECEIPT_BYTES
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
-        self._batch_s = _BATCH_S
+        self._timer_fd, self._batch_ns = -1, _BATCH_NS
+        self._written_at_s = self._follow_by_s = 0.0
+        """The second is zero unless no flush has come since the last lone command."""
+        self._was_followed, self._lone_frames = False, 0
         self._clock = RunningClock(now_s())
         self.is_any_silent = False
         self.batching = False
@@ -111,24 +121,22 @@ class CommandLinks:
 
     def greet(self, stream: ByteStream, watch: Watch) -> int:
         """Reads a new relay's first message, and returns the store's port."""
+        if self._timer_fd < 0:
+            self._timer_fd = open_timer()
+            self._listen(self._timer_fd, self._end_batch)
         return store_port_in(read_frame(Inbound(stream, limit_bytes=1 << 16), watch))
 
     def open_stream(self, index: int) -> Callable[[bytes], object]:
         """Returns the native function that takes the stream's frames."""
-        self._pending = {**self._pending, index: []}
         if index:
             self._receipt_bytes = TURN_BYTES
         self._announce(index)
         return self._pending[index].append
 
     def _announce(self, stream: int) -> None:
-        with self._lock:
-            self._post_batches()
-            self._in_hand, self._taken_bytes = (
-                [encode(BATCH, stream, 0, b"")],
-                self._taken_bytes + HEADER_BYTES,
-            )
-            self._post_batches()
+        """By an empty batch."""
+        self._pending = {**self._pending, stream: [b""]}
+        self._write()
 
     def hurry(self, command: int, ranks: Ranks) -> None:
         """Sends what is held back, for a caller who is about to wait for `command` on `ranks`."""
@@ -136,42 +144,81 @@ class CommandLinks:
 
     def attach(self, node: Node, channel: Channel) -> None:
         host = _Host(node, channel, self._owner.health)
-        self._hosts.append(host)
+        with self._lock:
+            self._hosts.append(host)
+            self._list_outlets()
         self._owner.soon(lambda: self._owner.health.link_meter.add(node.first, channel.stream))
         self._listen(channel.stream.read_fd, lambda: self._read(host))
+
+    def _list_outlets(self) -> None:
+        channels = [host.channel for host in self._hosts if host.open]
+        self._outlets = tuple((each.stream.write_fd, each.stream.tls, each.unsent) for each in channels)
 
     def _listen(self, fd: int, reader: Callable[[], object]) -> None:
         self._owner.soon(lambda: self._owner.loop.on_readable(fd, reader))
 
     def start_batching(self) -> None:
+        """After a lone command."""
         try:
             self.batching = True
-            self.flush()
-            self._owner.soon(lambda: self._owner.loop.after(self._batch_s, self._flush_batch))
+            set_timer(self._timer_fd, self._batch_ns)
         except BaseException:  # Such as Ctrl-C, after which there may be no timer.
             self.batching = False
             raise
+        if self._follow_by_s or not self._was_followed:
+            self._was_followed = False
+            self._write()
+        self._lone_frames, self._follow_by_s = self._count_pending(), monotonic() + _FOLLOWED_WITHIN_S
 
-    def _flush_batch(self) -> None:
-        # Cleared first: a writer then either sees it clear and flushes, or has its frame seen here.
-        self.batching = False
-        if any(self._pending.values()):
-            self.batching = True
-            self.flush()
-            self._owner.loop.after(self._batch_s, self._flush_batch)
+    def _count_pending(self) -> int:
+        return sum(map(len, self._pending.values()))
+
+    def _stop_batching(self) -> None:
+        """Look at what is pending afterwards. A writer then either starts again, or has its frame seen."""
+        try:
+            set_timer(self._timer_fd, 0)
+        finally:
+            self.batching = False
+
+    def _end_batch(self) -> None:
+        if not any(self._pending.values()):
+            self._stop_batching()
+            if not any(self._pending.values()):
+                return
+        self.batching = True
+        set_timer(self._timer_fd, self._batch_ns)
+        if monotonic() > self._written_at_s + _BEHIND_A_FETCH_S or not self._is_all_behind_fetches():
+            self._write()
+
+    def _is_all_behind_fetches(self) -> bool:
+        with (results := self._owner.results).lock:
+            for stream, frames in self._pending.items():
+                if frames and not (
+                    results.is_fetching_from_all(stream) and _PLAIN_KINDS.issuperset(map(_kind_of, frames))
+                ):
+                    return False
+        return True
 
     def flush(self) -> None:
-        if (
-            self.is_writing()
-        ):  # A finalizer or a signal handler, whose frames must not overtake those in hand.
-            return self._owner.soon(self.flush)
+        if follow_by_s := self._follow_by_s:
+            self._follow_by_s = 0.0
+            if monotonic() > follow_by_s:
+                self._was_followed = False
+            else:
+                self._was_followed |= self._count_pending() > self._lone_frames
+                self._stop_batching()
+        self._write()
+
+    def _write(self) -> None:
+        if self.is_writing():  # A finalizer or a signal handler.
+            return self._owner.soon(self._write)
         with self._lock:
             try:
-                if self._in_hand:
-                    self._post_batches()
-                self._take_batches()
-                self._post_batches()
+                if write_batches(self._pending, self._outlets, self._posted_bytes):
+                    self._write_unsent()
+                self._written_at_s = monotonic()
             except MemoryError as error:
+                self._outlets = ()
                 for host in self._hosts:
                     host.open = False
                 self._owner.fault(ending_for(error, "the controller could not send commands", LinkFailed))
@@ -179,67 +226,51 @@ class CommandLinks:
                 self._owner.soon(self._go_on)
                 raise
 
+    def _write_unsent(self) -> None:
+        for host in self._hosts:
+            if not self._flush_host(host) and not host.is_draining:
+                self._owner.soon(self._go_on)
+
+    def _flush_host(self, host: _Host) -> bool:
+        """Returns whether there is nothing more to write."""
+        try:
+            return not host.open or host.channel.flush()
+        except ChannelError as error:
+            self._blame(host, str(error))
+            host.channel.unsent.clear()
+            return True
+
     def _go_on(self) -> None:
-        """Does whatever a writer that was interrupted has left undone."""
-        self.flush()
+        """Does whatever a writer has left undone."""
+        self._write()
         for host in self._hosts:
             if host.open and host.channel.unsent:
                 self._drain_when_writable(host)
 
-    def _take_batches(self) -> None:
-        for stream, pending in self._pending.items():
-            if count := len(frames := pending[:]):
-                if count > _JOIN_FRAMES:
-                    frames = [b"".join(frames)]
-                size_bytes = sum(map(len, frames))
-                self._in_hand += encode(BATCH, stream, size_bytes, b""), *frames
-                self._taken_bytes += HEADER_BYTES + size_bytes
-                del pending[:count]
-
-    def _post_batches(self) -> None:
-        if parts := self._in_hand:
-            if (size_bytes := sum(map(len, parts))) <= _JOIN_BYTES or len(parts) > _JOIN_FRAMES:
-                parts = [b"".join(parts)]
-            for host in self._hosts:
-                if host.open and host.posted_bytes < self._taken_bytes:
-                    self._post(host, parts, size_bytes)
-            self._in_hand = []
-
-    def _post(self, host: _Host, parts: list[bytes], size_bytes: int) -> None:
-        channel, was_clear = host.channel, not host.channel.unsent
-        try:
-            if host.written_bytes is None:
-                host.written_bytes = channel.stream.write(parts) if channel.flush() else 0
-            if host.written_bytes < size_bytes:
-                channel.unsent += memoryview(b"".join(parts))[host.written_bytes :]
-            host.posted_bytes, host.written_bytes = self._taken_bytes, None
-        except ChannelError as error:
-            host.posted_bytes = self._taken_bytes
-            return self._blame(host, str(error))
-        if channel.unsent and was_clear:
-            self._owner.soon(lambda: self._drain_when_writable(host))
-
     def _drain_when_writable(self, host: _Host) -> None:
+        host.is_draining = True
         self._owner.loop.on_writable(host.channel.stream.write_fd, lambda: self._drain(host))
 
     def _drain(self, host: _Host) -> None:
         with self._lock:
-            try:
-                finished = not host.open or host.channel.flush()
-            except ChannelError as error:
-                self._blame(host, str(error))
-                finished = True
-            if finished:
+            if self._flush_host(host):
+                host.is_draining = False
                 self._owner.loop.on_writable(host.channel.stream.write_fd, None)
 
     def _read(self, host: _Host) -> None:
+        reader, stream = host.reader, host.channel.stream
+        before = reader.received_bytes
         try:
-            # Outside the lock, or callers would hardly ever get it while a large value is arriving.
-            before, frames = host.channel.received_bytes, host.channel.receive(self._scratch)
-            if host.channel.received_bytes >= host.receipted_bytes + self._receipt_bytes:
+            try:  # Outside the lock, or callers would hardly ever get it while a large value is arriving.
+                frames = reader.receive(stream.read_fd, stream.tls)
+            except OSError as error:
+                raise broken(error) from None
+            if frames is None:
+                raise hangup(reader.partial_bytes)
+            if reader.received_bytes >= host.receipted_bytes + self._receipt_bytes:
                 self._send_receipt(host)
             with self._owner.results.lock:
-                self._take_in(host, frames, host.channel.received_bytes - before)
+                self._take_in(host, frames, reader.received_bytes > before)
         except ChannelError as error:
             self._stop_reading(host)
             self._blame(host, str(error))
@@ -251,33 +282,32 @@ class CommandLinks:
             self._stop_reading(host)
 
     def _stop_reading(self, host: _Host) -> None:
-        host.open = False
+        with self._lock:
+            host.open = False
+            self._list_outlets()
         self._owner.loop.on_readable(host.channel.stream.read_fd, None)
 
-    def _take_in(self, host: _Host, frames: list[Frame], count: int) -> None:
-        """`count` bytes have come, and completed `frames`."""
-        results = self._owner.results
+    def _take_in(self, host: _Host, frames: list[Frame], has_bytes: bool) -> None:
+        # Acknowledgements that queue behind replies are old, and say nothing of the way down.
+        results, is_heard = self._owner.results, not frames
         for frame in frames:
             if frame[0] != MESSAGE:
                 results.hear(frame)
-            elif isinstance(message := unpack(frame[3], FROM_RELAY), Ack):
+                is_heard = True
+            elif type(message := unpack(frame[3], FROM_RELAY)) is Ack:
                 host.has_joined, host.is_crowded = True, message.is_crowded
                 for stream, done in message.done.items():
                     results.acknowledge(stream, host.node.first, done)
                 if message.received_bytes > host.acknowledged_bytes or message.is_receiving:
-                    host.acknowledged_bytes = message.received_bytes
-                    host.owes_ack.renew()
-                    host.owes_ack_of_written.stop()
+                    host.acknowledged_bytes, is_heard = message.received_bytes, True
             elif isinstance(message, Ended):
                 self._hear_ending(host, message.cause)
-        if count or host.channel.stream.tls:  # Part of a TLS record counts as no bytes.
+        if has_bytes or host.channel.stream.tls:  # Part of a TLS record counts as no bytes.
             host.owes_bytes.renew()
-            # Acknowledgements that queue behind replies are old, and say nothing of the way down.
-            if not frames or any(frame[0] != MESSAGE for frame in frames):
+            if is_heard:
                 host.owes_ack.renew()
+            if is_heard or host.reader.partial_bytes:  # A reply may have begun.
                 host.owes_ack_of_written.stop()
-            elif count > sum(HEADER_BYTES + len(frame[3]) for frame in frames):
-                host.owes_ack_of_written.stop()  # A reply may have begun.
 
     def _hear_ending(self, host: _Host, cause: Cause) -> None:
         if host.has_joined or not host.node.first or cause.kind != StoreLost.__name__:
@@ -294,23 +324,23 @@ class CommandLinks:
 
     def _send_receipt(self, host: _Host) -> None:
         """It is not acknowledged. If it cannot be written, reading on shows why."""
-        host.receipted_bytes = host.channel.received_bytes
+        host.receipted_bytes = host.reader.received_bytes
         with self._lock, contextlib.suppress(ChannelError):
-            self._post_batches()
             if host.open and not host.channel.post(encode(RECEIPT, 0, host.receipted_bytes, b"")):
                 self._drain_when_writable(host)
 
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
         self._go_on()
-        self._batch_s = _CROWDED_BATCH_S if any(host.is_crowded for host in self._hosts) else _BATCH_S
+        self._batch_ns = _CROWDED_BATCH_NS if any(host.is_crowded for host in self._hosts) else _BATCH_NS
+        (posted_bytes,) = self._posted_bytes
         for host in self._hosts:
             host.owes_bytes.start()
-            if host.acknowledged_bytes < host.posted_bytes:
+            if host.acknowledged_bytes < posted_bytes:
                 host.owes_ack.start()
             else:
                 host.owes_ack.stop()
-            if host.acknowledged_bytes < host.posted_bytes - len(host.channel.unsent):
+            if host.acknowledged_bytes < posted_bytes - len(host.channel.unsent):
                 host.owes_ack_of_written.start()
         self._clock.tick(now_s())
         self._owner.loop.after(0, self._look_for_silence)  # Once whatever had come by then has been read.
@@ -332,8 +362,10 @@ class CommandLinks:
         self._owner.fault(lost_link(host.node, problem))
 
     def close(self) -> None:
-        self._scratch = memoryview(b"")
         with self._lock:
+            self._outlets, timer_fd, self._timer_fd = (), self._timer_fd, -1
+            if timer_fd >= 0:
+                os.close(timer_fd)
             for host in self._hosts:
-                host.open = False
+                host.open, host.reader = False, LinkReader(0)
                 host.channel.close()

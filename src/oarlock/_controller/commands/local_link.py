@@ -146,6 +146,7 @@ class LocalLink(CommandLinks):
 
     def tick(self) -> None:
         self._go_on()
+        self.flush()
         self._collect()
 
     def close(self) -> None:

@@ -1,0 +1,226 @@
+/* Both ends of a link's commands: the controller writes batches, and a relay passes them on to its rings. */
+#include "byte_stream.h"
+#include "objects.h"
+#include "ring.h"
+#include <structmember.h>
+#include <sys/timerfd.h>
+
+enum { BATCH = 15, MAX_STREAMS = 16 }; /* As in _protocol/commands.py. */
+enum { MOST_FRAMES = 62, MOST_PARTS = MAX_STREAMS * (1 + MOST_FRAMES) }; /* Linux takes 1,024 parts. */
+enum { SHORT_BYTES = 32 << 10 }; /* A write of up to this keeps the GIL, which may be slow to come back. */
+enum { GLANCE_BYTES = 16 << 10, TURN_BYTES = 1 << 20, WAKE_GAP_NS = 500000 };
+
+static PyObject *join_name, *no_bytes;
+
+typedef struct {
+    Header headers[MAX_STREAMS];
+    struct iovec parts[MOST_PARTS];
+    size_t batches, count, size;
+} Batches;
+
+/* Moves the stream's frames to `kept`, and adds them to `all`. */
+static bool take_batch(Batches *all, PyObject *stream, PyObject *frames, PyObject *kept) {
+    REQUIRE(PyList_CheckExact(frames) && all->batches < MAX_STREAMS);
+    Py_ssize_t count = PyList_GET_SIZE(frames), first = PyList_GET_SIZE(kept);
+    if (!count) return true;
+    Owned *joined = count > MOST_FRAMES ? CALL_METHOD(join, no_bytes, frames) : NULL;
+    if (PyErr_Occurred() ||
+        (joined ? PyList_Append(kept, joined) : PyList_SetSlice(kept, first, first, frames)))
+        return false;
+    Header *header = &all->headers[all->batches++];
+    all->parts[all->count++] = (struct iovec){header, sizeof *header};
+    size_t size = 0;
+    for (Py_ssize_t i = first; i < PyList_GET_SIZE(kept); i++) {
+        PyObject *part = PyList_GET_ITEM(kept, i);
+        REQUIRE(PyBytes_CheckExact(part));
+        all->parts[all->count++] = (struct iovec){PyBytes_AS_STRING(part), PyBytes_GET_SIZE(part)};
+        size += PyBytes_GET_SIZE(part);
+    }
+    *header = make_header(BATCH, PyLong_AsLong(stream), size, 0, 0), all->size += sizeof *header + size;
+    return !PyList_SetSlice(frames, 0, count, NULL);
+}
+
+static bool queue_rest(const Batches *all, size_t written, PyObject *unsent) {
+    size_t at = PyByteArray_GET_SIZE(unsent);
+    if (PyByteArray_Resize(unsent, at + all->size - written)) return false;
+    for (const struct iovec *part = all->parts; part < all->parts + all->count; part++) {
+        size_t skipped = MIN(written, part->iov_len);
+        memcpy(PyByteArray_AS_STRING(unsent) + at, (char *)part->iov_base + skipped, part->iov_len - skipped);
+        at += part->iov_len - skipped, written -= skipped;
+    }
+    return true;
+}
+
+static PyObject *py_write_batches(PyObject *module, ARGUMENTS) {
+    PyObject *pending, *outlets, *stream, *frames;
+    Buffer posted = {0};
+    PARSE("oow", &pending, &outlets, &posted);
+    REQUIRE(PyDict_CheckExact(pending) && PyTuple_CheckExact(outlets) && posted.len == sizeof(int64_t));
+    Owned *kept = PyList_New(0);
+    Batches all;
+    all.batches = all.count = all.size = 0;
+    for (Py_ssize_t at = 0; kept && PyDict_Next(pending, &at, &stream, &frames);)
+        if (!take_batch(&all, stream, frames, kept)) return NULL;
+    bool has_rest = false;
+    for (Py_ssize_t i = 0; all.size && i < PyTuple_GET_SIZE(outlets); i++) {
+        int fd;
+        Tls *tls;
+        PyObject *outlet = PyTuple_GET_ITEM(outlets, i), *unsent;
+        REQUIRE(PyTuple_CheckExact(outlet));
+        if (!parse(&PyTuple_GET_ITEM(outlet, 0), PyTuple_GET_SIZE(outlet), "dto", &fd, &tls, &unsent))
+            return NULL;
+        REQUIRE(PyByteArray_CheckExact(unsent));
+        ssize_t written = 0;
+        if (!PyByteArray_GET_SIZE(unsent)) {
+            PyThreadState *thread = all.size > SHORT_BYTES ? PyEval_SaveThread() : NULL;
+            written = write_link(fd, tls, all.parts, all.count);
+            retake_gil(thread);
+        }
+        if (written == (ssize_t)all.size) continue;
+        if (!queue_rest(&all, MAX(written, 0), unsent)) return NULL;
+        has_rest = true;
+    }
+    *(int64_t *)posted.buf += all.size;
+    return kept ? PyBool_FromLong(has_rest) : NULL;
+}
+
+static PyObject *py_open_timer(PyObject *module, ARGUMENTS) {
+    int fd = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
+    return fd < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(fd);
+}
+
+static PyObject *py_set_timer(PyObject *module, ARGUMENTS) {
+    int fd;
+    uint64_t delay_ns;
+    PARSE("dn", &fd, &delay_ns);
+    if (fd >= 0 && timerfd_settime(fd, 0, &(struct itimerspec){.it_value.tv_nsec = delay_ns}, NULL))
+        return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+typedef struct {
+    PyObject_HEAD
+    Py_buffer fed_ns;
+    Header header;
+    size_t header_bytes, stream, left_bytes; /* Of the next header, and of the batch that is arriving. */
+    unsigned long long received_bytes;
+    size_t ended; /* How many batches have. */
+    int64_t woke_at_ns;
+} BatchReader;
+
+/* Where a stream's commands go, or NULL if it is not open. Borrowed. */
+static PyObject *sink_of(PyObject *sinks, size_t stream) {
+    PyObject *sink = stream < (size_t)PyList_GET_SIZE(sinks) ? PyList_GET_ITEM(sinks, stream) : Py_None;
+    return sink == Py_None ? NULL : sink;
+}
+
+static void count_passed(BatchReader *self, size_t size) {
+    self->left_bytes -= size, self->received_bytes += size, self->ended += !self->left_bytes;
+    ((volatile int64_t *)self->fed_ns.buf)[self->stream] = now_ns();
+}
+
+static bool pass_on(BatchReader *self, PyObject *sink, char *bytes, size_t size) {
+    count_passed(self, size);
+    if (Py_IS_TYPE(sink, &RingType)) {
+        Cursor c = cursor((Ring *)sink);
+        return copy_at(&c, bytes, size, true, NULL), wrote((Ring *)sink, &c), true;
+    }
+    Owned *result = PyObject_CallFunction(sink, "y#", bytes, size);
+    return result;
+}
+
+static bool take_batch_header(BatchReader *self, PyObject *sinks, PyObject *on_header) {
+    Header h;
+    Parsed parsed = take_header(&(Cursor){(char *)&self->header, SIZE_MAX}, &h, (Expected){0});
+    if (parsed != COMPLETE) return raise_corrupt(parsed, &h, (Expected){0});
+    if (h.kind != BATCH || !sink_of(sinks, h.detail)) {
+        Owned *result = PyObject_CallFunction(on_header, "iIK", h.kind, h.detail, h.number);
+        if (!result || h.kind != BATCH) return result;
+        REQUIRE(h.detail < MAX_STREAMS && sink_of(sinks, h.detail));
+    }
+    self->stream = h.detail, self->left_bytes = h.number, self->received_bytes += sizeof h;
+    return true;
+}
+
+static bool fan_out(BatchReader *self, char *at, char *end, PyObject *sinks, PyObject *on_header) {
+    for (size_t size; at < end; at += size) {
+        size = MIN((size_t)(end - at), self->left_bytes ?: sizeof(Header) - self->header_bytes);
+        if (self->left_bytes) {
+            if (!pass_on(self, sink_of(sinks, self->stream), at, size)) return false;
+            continue;
+        }
+        memcpy((char *)&self->header + self->header_bytes, at, size);
+        self->header_bytes = (self->header_bytes + size) % sizeof(Header);
+        if (!self->header_bytes && !take_batch_header(self, sinks, on_header)) return false;
+    }
+    return true;
+}
+
+/* At a batch's end, and now and then in a long one, whose first commands can run meanwhile. */
+static void wake_readers(BatchReader *self, PyObject *sinks, bool has_ended_one) {
+    int64_t now = now_ns();
+    if (!has_ended_one && now < self->woke_at_ns + WAKE_GAP_NS) return;
+    self->woke_at_ns = now;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(sinks); i++)
+        if (Py_IS_TYPE(PyList_GET_ITEM(sinks, i), &RingType))
+            wake_for_news((Ring *)PyList_GET_ITEM(sinks, i));
+}
+
+/* The rest of a large batch goes straight into its ring. */
+static PyObject *py_pass_batches_on(BatchReader *self, ARGUMENTS) {
+    int fd;
+    Tls *tls;
+    PyObject *sinks, *on_header;
+    PARSE("dtoo", &fd, &tls, &sinks, &on_header);
+    REQUIRE(PyList_CheckExact(sinks) && PyList_GET_SIZE(sinks) == MAX_STREAMS);
+    char bytes[GLANCE_BYTES];
+    size_t total = 0;
+    for (bool may_have_more = true; may_have_more && total < TURN_BYTES;) {
+        PyObject *sink = self->left_bytes ? sink_of(sinks, self->stream) : Py_None;
+        REQUIRE(sink);
+        Cursor c = Py_IS_TYPE(sink, &RingType) ? cursor((Ring *)sink) : (Cursor){bytes, 1};
+        size_t start = c.at % c.capacity;
+        size_t room = c.data == bytes ? 0 : MIN(MIN(self->left_bytes, TURN_BYTES), c.capacity - start);
+        struct iovec parts[] = {{c.data + start, room}, {bytes, sizeof bytes}};
+        ssize_t count = read_link(fd, tls, parts, 2);
+        /* The next call finds a hangup or a failure again. */
+        if (count <= 0 && total) break;
+        if (count < 0)
+            return errno == EAGAIN || errno == EINTR ? Py_NewRef(Py_None) : PyErr_SetFromErrno(PyExc_OSError);
+        size_t ended = self->ended, in_place = MIN((size_t)count, room);
+        if (in_place) count_passed(self, in_place), c.at += in_place, wrote((Ring *)sink, &c);
+        if (!fan_out(self, bytes, bytes + count - in_place, sinks, on_header)) return NULL;
+        wake_readers(self, sinks, self->ended != ended);
+        total += count, may_have_more = count && ((size_t)count == room + sizeof bytes || self->left_bytes);
+    }
+    return PyLong_FromSize_t(total);
+}
+
+static PyObject *create(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Owned *made = type->tp_alloc(type, 0);
+    if (!made || !PyArg_ParseTuple(args, "w*", &((BatchReader *)made)->fed_ns)) return NULL;
+    REQUIRE(((BatchReader *)made)->fed_ns.len >= MAX_STREAMS * 8);
+    return Py_NewRef(made);
+}
+
+static void destroy(BatchReader *self) {
+    PyBuffer_Release(&self->fed_ns);
+    PyObject_Free(self);
+}
+
+static PyMemberDef members[] = {
+    {"received_bytes", T_ULONGLONG, offsetof(BatchReader, received_bytes), READONLY}, {NULL}};
+static PyMethodDef methods[] = {EXPORT(pass_batches_on), {NULL}};
+static PyTypeObject BatchReaderType = {.tp_name = "oarlock._native.BatchReader",
+                                       .tp_basicsize = sizeof(BatchReader),
+                                       .tp_new = create,
+                                       .tp_dealloc = (destructor)destroy,
+                                       .tp_members = members,
+                                       .tp_methods = methods,
+                                       .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
+
+static PyMethodDef functions[] = {EXPORT(write_batches), EXPORT(open_timer), EXPORT(set_timer), {NULL}};
+ON_IMPORT(module) {
+    return INTERN(join) || !(no_bytes = PyBytes_FromString("")) || PyModule_AddFunctions(module, functions) ||
+           PyModule_AddType(module, &BatchReaderType);
+}
