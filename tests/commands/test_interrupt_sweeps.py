@@ -41,18 +41,28 @@ def sweep(source, *arguments):
     assert int(rig.run(SWEEP + textwrap.dedent(source) + "print(nth)", *arguments)) > 10
 
 
-def test_sends_still_run_after_an_interrupted_send():
-    sweep("""
+@pytest.mark.parametrize("is_held", [False, True])
+def test_sends_still_run_after_an_interrupted_send(is_held):
+    """A lone send leaves at once or is held for a flush, and a second one joins it."""
+    source = """
         session = oarlock.Session(1, transport="tcp")
+        links = session._generation.links
+        def send():
+            session.send(abs, 1)
+            if sys.argv[1] == "True":
+                session.send(abs, 1)
+                links.flush()
         with tempfile.TemporaryDirectory() as folder:
             for turn in rounds():
                 session.call(abs, 1).get()
-                until(lambda: not session._generation.links.batching)
-                interrupted(lambda: session.send(abs, 1))
+                until(lambda: not links.batching)
+                links._was_followed, links._follow_by_s = sys.argv[1] == "True", 0
+                interrupted(send)
                 session.send(os.mkdir, mark := f"{folder}/{turn}")
                 until(lambda: os.path.exists(mark), 20)
         session.close()
-    """)
+    """
+    sweep(source, str(is_held))
 
 
 @pytest.mark.parametrize("layout", ["auto", "tcp", "hosts"])
