@@ -40,6 +40,7 @@ RACK = Rack(hosts=7, cores=4, slots=1, agents="tls")
 CLIENTS = 32
 PATIENT = "--max-wait", "600"
 """For runs in which no request may be refused."""
+SPARES = {"none": [], "standby": ["--standby", "1"], "shadow": ["--shadow"]}
 TOPICS = ["rowing", "glaciers", "bread", "compilers", "bees", "the Moon", "chess", "bridges", "tea", "jazz"]
 NOTE = "Reader {} asked about {}, and wants {} examples. "
 
@@ -213,13 +214,13 @@ async def load(options: list[str], runs: list[str], count: int) -> None:
     print(f"Each run: {count} equal answers, {sum(prompts)} prompt tokens and {sum(completions)} new ones.")
 
 
-async def recover(options: list[str], kills: int) -> None:
+async def recover(options: list[str], kills: int, spares: list[str]) -> None:
     prompt, tokens = "Write a long essay about rowing.", 48
-    for standby in (0, 1):
-        async with Server(*options, "--standby", str(standby)) as server:
+    for spare in spares:
+        async with Server(*options, *SPARES[spare]) as server:
             expected, pauses_s = await ask(server, prompt, tokens), []
             for _ in range(kills):
-                await server.ready(1 + standby)
+                await server.ready(1 + bool(SPARES[spare]))
                 await asyncio.sleep(10)  # The supervisor spaces out restarts that come sooner.
                 times_s: list[float] = []
                 answer = asyncio.create_task(ask(server, prompt, tokens, times_s))
@@ -231,9 +232,7 @@ async def recover(options: list[str], kills: int) -> None:
                 later_s = [killed_s, *(each for each in times_s if each > killed_s)]
                 pauses_s.append(later_s[np.diff(later_s).argmax() + 1] - killed_s)
         each = ", ".join(f"{pause:.2f}" for pause in pauses_s)
-        print(
-            f"Kill to next token, standby={standby}: {statistics.median(pauses_s):.2f} s ({each})", flush=True
-        )
+        print(f"Kill to next token, spare {spare}: {statistics.median(pauses_s):.2f} s ({each})", flush=True)
 
 
 async def find_capacity(
@@ -476,6 +475,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("--runs", nargs="+", choices=["oarlock", "gloo", "kill"])
     parser.add_argument("--requests", type=int, default=64)
+    parser.add_argument("--spares", nargs="+", choices=list(SPARES), default=list(SPARES))
     parser.add_argument("--kills", type=int, default=5)
     parser.add_argument("--tokens", type=int, default=16, help="In each answer of `overload`.")
     parser.add_argument("--duration", type=float, default=40, help="Seconds for each run of `overload`.")
@@ -491,7 +491,7 @@ if __name__ == "__main__":
         runs = ["oarlock", "kill"] if arguments.rack else ["oarlock", "gloo", "kill"]
         asyncio.run(load(others, arguments.runs or runs, arguments.requests))
     if arguments.only in (None, "recover"):
-        asyncio.run(recover(others, arguments.kills))
+        asyncio.run(recover(others, arguments.kills, arguments.spares))
     if arguments.only in (None, "overload"):
         asyncio.run(overload(others, arguments.tokens, arguments.duration, arguments.on_time))
     if arguments.only in (None, "mixed"):

@@ -107,7 +107,7 @@ class Program:
         self.plan, self.recorder = plan, Recorder(folder, "supervisor")
         self.epochs, self.versions, self.models = itertools.count(), itertools.count(1), []
         self.stopped = threading.Event()
-        settings = {name: plan[name] for name in ("workers", "replicas", "standby")}
+        settings = {name: plan[name] for name in ("workers", "replicas", "standby", "shadow")}
         self.supervisor = oarlock.Supervisor(self.set_up, hosts=hosts, patience_s=PATIENCE_S, **settings)
 
     def set_up(self, session):

@@ -1,7 +1,7 @@
 """Plans and conducts the `update` runs, whose program is `update_client.py`.
 
-A supervisor keeps 1 to 3 replicas, and perhaps a standby, while one update follows another. Up to three
-faults strike while a session has half of an update, or soon after. They hit that session or another: a
+A supervisor keeps 1 to 3 replicas, and perhaps a standby or shadows, while updates follow each other. Up to
+three faults strike while a session has half of an update, or soon after. They hit that session or another: a
 process or host is killed, frozen or paused, its links go silent, or the update's command raises. What was
 frozen or cut off comes back with the weights that it had. Last, every session is lost.
 """
@@ -23,7 +23,7 @@ FAULTS = [
 LEAST_UPDATES = 6
 
 
-def blank(seed=FIRST_SEED, replicas=2, standby=1, hosts=1, **settings):
+def blank(seed=FIRST_SEED, replicas=2, standby=1, hosts=1, shadow=False, **settings):
     layout = dict(workers=2 * hosts, hosts=hosts, spare_hosts=hosts * (replicas + standby))
     return plans.blank(
         seed,
@@ -32,6 +32,7 @@ def blank(seed=FIRST_SEED, replicas=2, standby=1, hosts=1, **settings):
         streams=1,
         replicas=replicas,
         standby=standby,
+        shadow=shadow,
         **layout,
         **settings,
     )
@@ -54,7 +55,7 @@ def draw(seed):
             length_s=rng.uniform(0.5, plans.MAX_PAUSE_S) if is_passing else lasting_s,
         )
         plans.add_fault(plan, kind, target, "passes" if is_passing else "ends", **details)
-    return plan
+    return plan | dict(shadow=rng.random() < 0.4)
 
 
 class UpdateConductor(Conductor):

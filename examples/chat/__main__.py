@@ -29,6 +29,7 @@ def main(
     hosts: Annotated[str | None, typer.Option(help=hosting.HOSTS_HELP)] = None,
     replicas: Annotated[int, typer.Option(min=1, help=hosting.REPLICAS_HELP)] = Settings.replicas,
     standby: Annotated[int, typer.Option(min=0, help="Spare sessions to keep loaded.")] = Settings.standby,
+    shadow: Annotated[bool, typer.Option(help="Keep a spare in each replica's own slots.")] = Settings.shadow,
     threads: Annotated[int, typer.Option(min=1, help="Threads for a worker's step.")] = Settings.threads,
     cache_tokens: Annotated[
         int, typer.Option(min=1, help="Room for all of a replica's texts together.")
@@ -72,6 +73,7 @@ def main(
         max_texts,
         max_wait,
         saved_tokens,
+        shadow,
     )
     try:
         with hosting.listen(bind, port) as listener:

@@ -40,6 +40,7 @@ class Settings:
     max_texts: int = 64
     max_wait_s: float = 10
     saved_tokens: int = 65536
+    shadow: bool = False
 
 
 class Replica:
@@ -81,6 +82,7 @@ def supervise(checkpoint: Checkpoint, settings: Settings) -> Iterator[oarlock.Su
             settings.workers,
             replicas=settings.replicas,
             standby=settings.standby,
+            shadow=settings.shadow,
             patience_s=PATIENCE_S,
             retire_timeout_s=PATIENCE_S,
             on_failure=on_failure,

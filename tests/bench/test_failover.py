@@ -19,6 +19,7 @@ def test_a_step_counts_where_it_was_due_and_a_lost_one_waits_for_ever():
     finished_s[5:7] = math.inf, 30
     assert _over_time(finished_s, 1, 5) == {
         "next_step_after_s": pytest.approx(2.02),
+        "p99_ms": math.inf,
         "quiet_p99_ms": 10,
         "p99_after_15_s_ms": 20,
         "p99_of_each_5_s_ms": [10, math.inf, 20, 20, 20],
@@ -30,6 +31,12 @@ def test_a_fault_that_would_hit_the_whole_machine_is_refused(fault, lack):
     options = f"--workers 2 --standby 0 --size 1KiB --fault {fault} --json"
     result = CliRunner().invoke(app, ["failover", *options.split()])
     assert f"has no {lack} of its own" in json.loads(result.stdout)["error"]
+
+
+def test_recovery_gets_back_to_serving_in_each_case():
+    options = "--workers 2 --size 1KiB --warm-up 0 --duration 2 --rate 100 --case shadow --case kill --json"
+    figures = json.loads(CliRunner().invoke(app, ["recovery", *options.split()]).stdout)
+    assert all(0 < figures[f"{case}_next_step_after_s"] < math.inf for case in ("shadow", "kill")), figures
 
 
 IMPAIR = """

@@ -97,6 +97,7 @@ class Generation:
         spec.direct = spec.transport == "auto" and isinstance(
             placement.reservations[0].connector, LocalConnector
         )
+        spec.family = placement.family
         self.spec, self.secret, self._reservations = spec, placement.secret, list(placement.reservations)
         self.hosts = list(map(str, placement.hosts))
         """Every address that the session was given, used or not. Empty for a local session."""
@@ -163,6 +164,10 @@ class Generation:
 
     def _bounded(self, what: str) -> Watch:
         return deadline(LINK_SILENCE_S, what, self.check)
+
+    @property
+    def slots(self) -> dict[Node, Reservation]:
+        return dict(zip(self.spec.nodes, self._reservations, strict=False))
 
     def connector_of(self, rank: int) -> Connector:
         return self._reservation_of(rank).connector

@@ -24,9 +24,9 @@ from oarlock._os.reserves import spare_descriptors
 from oarlock._protocol.timing import DEAD_RELAY_S, PING_S, SCRIPT_EXIT_S, now_s
 
 
-def new_mark(generation: str) -> int:
+def new_mark(session: str) -> int:
     """Too large to be anybody's real limit."""
-    return 1 << 61 | zlib.crc32(generation.encode()) >> 3 << 32 | secrets.randbits(32)
+    return 1 << 61 | zlib.crc32(session.encode()) >> 3 << 32 | secrets.randbits(32)
 
 
 def session_of(mark: int) -> int:

@@ -107,7 +107,7 @@ class Launcher:
 
     def _launch(self, reservation: Reservation, spec: Spec, node: Node, link: ByteStream) -> None:
         assert reservation.claim
-        claim, mark, shared = reservation.claim, new_mark(spec.generation), self._host_fds
+        claim, mark, shared = reservation.claim, new_mark(spec.family or spec.generation), self._host_fds
         order = RelayOrder(
             spec, node, claim.environment, self._secret, self._interface, mark, list(shared), tls.good_pair()
         )
@@ -125,7 +125,11 @@ class Launcher:
         self.counts["launches"] += 1
         self._history.started(spec, node, reservation.controller)
         reservation.relay = RelayHandle(
-            self._loop, order, ours, self.reservations.settle, partial(self._lose_template, claim)
+            self._loop,
+            order,
+            ours,
+            self.reservations.settle,
+            partial(self._lose_template, claim),
         )
 
     def _lose_template(self, claim: Claim, reason: str) -> None:

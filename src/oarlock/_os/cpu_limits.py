@@ -79,3 +79,23 @@ def usable_memory_bytes() -> int:
     groups = _groups(_ROOT, "memory")
     limits = (limit for group in groups for limit in _limit(group, "memory.max", "memory.limit_in_bytes"))
     return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *limits])
+
+
+def available_memory_bytes() -> int:
+    """How much more this process's group can take, if files' cached pages make way."""
+
+    def fields(file: Path) -> dict[str, int]:
+        return {words[0]: int(words[1]) for words in map(str.split, file.read_text().splitlines())}
+
+    rooms = [usable_memory_bytes()]
+    with contextlib.suppress(OSError, KeyError):
+        rooms.append(fields(_ROOT / "proc/meminfo")["MemAvailable:"] << 10)
+    for group in _groups(_ROOT, "memory"):
+        if limit := _limit(group, "memory.max", "memory.limit_in_bytes"):
+            with contextlib.suppress(OSError, ValueError):
+                used = sum(_limit(group, "memory.current", "memory.usage_in_bytes"))
+                stat = fields(group / "memory.stat")
+                lists = "active_file", "inactive_file"
+                cached = sum(stat.get(f"total_{each}", stat.get(each, 0)) for each in lists)
+                rooms.append(limit[0] - used + cached)
+    return max(0, min(rooms))

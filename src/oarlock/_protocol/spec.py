@@ -42,6 +42,8 @@ class Spec(Struct):
     """The controller shares memory with the only node, and writes its command ring itself."""
     session_name: str = ""
     """What people call the session. It need not be unique."""
+    family: str = ""
+    """The same for a session and its shadows, which count as one when hosts divide their cores."""
 
     @property
     def size(self) -> int:

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from enum import StrEnum
 from functools import partial
 
@@ -45,6 +46,17 @@ class Fault(StrEnum):
     link = "link"
     loss = "loss"
     none = "none"
+
+
+@dataclass(frozen=True)
+class Service:
+    load_model: Callable[[oarlock.Session], oarlock.Ref]
+    standby: int = 0
+    shadow: bool = False
+
+
+def scattered(shard_bytes: int, seed: int, session: oarlock.Session) -> oarlock.Ref:
+    return session.scatter((shard(shard_bytes, seed + each.rank) for each in session.members), keep=True)
 
 
 class _SupervisedServer:
@@ -134,6 +146,7 @@ def _over_time(finished_s: list[float], period_s: float, fault_at_s: float) -> F
     starts_s = range(0, int(steps[-1][0]) + 1, _SLICE_S)
     return {
         "next_step_after_s": next_at_s - fault_at_s,
+        "p99_ms": p99_ms(0, math.inf),
         "quiet_p99_ms": p99_ms(0, fault_at_s - _UNDER_WAY_S),
         f"p99_after_{_SETTLE_S}_s_ms": p99_ms(fault_at_s + _SETTLE_S, math.inf),
         f"p99_of_each_{_SLICE_S}_s_ms": [p99_ms(start_s, start_s + _SLICE_S) for start_s in starts_s],
@@ -141,40 +154,46 @@ def _over_time(finished_s: list[float], period_s: float, fault_at_s: float) -> F
 
 
 @contextlib.contextmanager
-def _fleet(layout: Layout, standby: int) -> Iterator[tuple[list[str], dict[str, int]]]:
-    """Simulated, it has room for every session and one host more."""
+def _fleet(layout: Layout, standby: int, fault: Fault) -> Iterator[tuple[list[str], dict[str, int]]]:
+    """Simulated, it has room for every session, and one host more if one may have to be left."""
     if isinstance(layout.hosts, list):
         yield layout.hosts, {}
         return
-    with oarlock.local_fleet(layout.hosts * (1 + standby) + 1, -(-layout.workers // layout.hosts)) as fleet:
+    count = layout.hosts * (1 + standby) + (fault is not Fault.kill)
+    with oarlock.local_fleet(count, -(-layout.workers // layout.hosts)) as fleet:
         yield fleet.hosts, dict(zip(fleet.hosts, fleet.pids, strict=True))
 
 
-def failover(
-    layout: Layout, load: Load, fault: Fault, fault_at_s: float, standby: int, shard_bytes: int
-) -> Figures:
+def failover(layout: Layout, load: Load, fault: Fault, fault_at_s: float, service: Service) -> Figures:
     """Raises `WrongAnswer` if any step that returns is inexact."""
     if not fault_at_s < load.duration_s:
         raise ValueError(f"--fault-at must be less than --duration, which is {load.duration_s:g}")
-    ready = threading.Semaphore(0)
+    ready, ready_at = threading.Semaphore(0), list[float]()
 
     def set_up(session: oarlock.Session) -> tuple[SessionSystem, oarlock.Ref]:
         system = SessionSystem(session, given_agents=True)
-        shards = session.scatter((shard(shard_bytes, load.seed + m.rank) for m in session.members), keep=True)
+        shards = service.load_model(session)
         system.prepare(load.streams, load.rewrite)
         OpenLoop(system, load).back_to_back(0, 2 * load.streams)
+        ready_at.append(time.perf_counter())
         ready.release()
         return system, shards
 
     with contextlib.ExitStack() as stack:
-        hosts, agents = stack.enter_context(_fleet(layout, standby))
+        hosts, agents = stack.enter_context(_fleet(layout, service.standby, fault))
         supervisor = oarlock.Supervisor(
-            set_up, layout.workers, hosts=hosts, transport=layout.transport, standby=standby
+            set_up,
+            layout.workers,
+            hosts=hosts,
+            transport=layout.transport,
+            standby=service.standby,
+            shadow=service.shadow,
         )
         first = _serving(stack.enter_context(supervisor))
         labels = layout.labels(first)
-        if not all(ready.acquire(timeout=600) for _ in range(1 + standby)):
+        if not all(ready.acquire(timeout=600) for _ in range(1 + service.standby + service.shadow)):
             raise TimeoutError("the standby could not be set up")
+        time.sleep(_UNDER_WAY_S)  # For the last of them to become a standby.
         typer.echo(f"serving on {', '.join(dict.fromkeys(m.host for m in first.members))}", err=True)
         server = _SupervisedServer(supervisor, layout.workers)
         loop, hit = OpenLoop(server, load), _prepare(fault, first, agents, stack)
@@ -199,6 +218,7 @@ def failover(
             "p50_ms": percentile(waits_s, 50) * 1000,
             "switched": _serving(supervisor) is not first,
             "switched_after_s": [round(at - struck_at, 2) for at in switched_at],
+            "set_up_after_s": [round(at - struck_at, 2) for at in ready_at if at > struck_at],
         }
         with contextlib.suppress(oarlock.SessionClosed):  # Steps that are still queued count as lost.
             stack.close()

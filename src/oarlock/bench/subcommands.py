@@ -11,7 +11,7 @@ import typer
 from . import bare_tcp, measures, oarlock_measures, script_timing
 from .burst import burst
 from .collectives import measure_us
-from .failover import Fault
+from .failover import Fault, Service, scattered
 from .failover import failover as run_failover
 from .open_loop import Load
 from .options import (
@@ -39,6 +39,8 @@ from .options import (
     report,
 )
 from .recover import recover as run_recover
+from .recovery import Case
+from .recovery import recovery as run_recovery
 from .replicas import replicas
 from .serve import serve as run_serve
 
@@ -240,7 +242,37 @@ def failover(
     load = Load(duration, choose_seed(seed), rate, step_ms, streams=streams)
     with report(as_json, benchmark="failover", fault=fault.value, standby=standby, **vars(load)) as figures:
         fault_at_s = duration / 4 if fault_at is None else fault_at
-        figures |= run_failover(layout, load, fault, fault_at_s, standby, size_bytes)
+        service = Service(partial(scattered, size_bytes, load.seed), standby)
+        figures |= run_failover(layout, load, fault, fault_at_s, service)
+
+
+@app.command()
+def recovery(
+    workers: Workers = 8,
+    hosts: Hosts = "2",
+    duration: Duration = 30,
+    seed: Seed = None,
+    as_json: Json = False,
+    case: Annotated[
+        list[Case] | None,
+        typer.Option(
+            help="shadow and kill kill a worker, with and without a shadow. silence cuts a host off, and "
+            "needs a spare one. By default, all three."
+        ),
+    ] = None,
+    size: Annotated[str, typer.Option(help="Of one shard, in bytes, KiB, MiB or GiB.")] = "64MiB",
+    warm_up: Annotated[float, typer.Option(min=0, help="Seconds that a set-up takes after its load.")] = 3,
+    computes: Annotated[bool, typer.Option(help="The warm-up keeps every worker busy.")] = False,
+    rate: Rate = Load.rate,
+    step_ms: StepMs = Load.step_ms,
+) -> None:
+    """Seconds from a fault to the next correct step of a supervised `serve` that has no standby."""
+    layout, size_bytes = parse_layout(workers, hosts, Transport.auto), parse_size(size, "--size")
+    load = Load(duration, choose_seed(seed), rate, step_ms)
+    with report(
+        as_json, benchmark="recovery", workers=workers, size_bytes=size_bytes, **vars(load)
+    ) as figures:
+        figures |= run_recovery(layout, load, case or Case, size_bytes, warm_up, computes)
 
 
 @app.command()

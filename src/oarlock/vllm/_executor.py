@@ -72,6 +72,7 @@ class Executor(abstract.Executor):  # type: ignore[misc]
             self._load,
             self.parallel_config.world_size,
             standby=_settings.count_from_env("OARLOCK_VLLM_STANDBY", 0),
+            shadow=_settings.count_from_env("OARLOCK_VLLM_SHADOW", 0) > 0,
             patience_s=self._load_timeout_s,
             on_failure=lambda error: log.warning("%s: %s", type(error).__name__, error),
             **_settings.session_options(),

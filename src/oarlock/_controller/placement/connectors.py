@@ -153,6 +153,7 @@ class LocalAgent:
         tls.check_files()
         tls.follow()
         self._owner_pid = os.getpid()
+        self._users: set[object] = set()
         self.control, theirs = FdSocket.pair()
         close_in_children(self.control)
         with contextlib.closing(theirs), contextlib.ExitStack() as on_error:
@@ -175,6 +176,15 @@ class LocalAgent:
                 except BlockingIOError:
                     raise ResourceExhausted(f"cannot start a local agent: out of {tasks()}") from None
             on_error.pop_all()
+
+    def add_user(self, user: object) -> None:
+        """One that comes as the last leaves finds the agent gone, as if it had died."""
+        self._users.add(user)
+
+    def drop_user(self, user: object, timeout_s: float) -> None:
+        self._users.discard(user)
+        if not self._users:
+            self.stop(timeout_s)
 
     def wait_until_ready(self, timeout_s: float) -> None:
         """Until a session with default settings can start. Raises `ChannelError` or `ResourceExhausted`."""

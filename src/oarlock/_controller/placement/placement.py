@@ -11,11 +11,12 @@ import contextlib
 import contextvars
 import ipaddress
 import math
+import secrets
 import time
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
@@ -26,13 +27,14 @@ from oarlock._controller.placement.host_domains import HostDomains
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
 from oarlock._controller.placement.host_probe import HostProbe
 from oarlock._controller.placement.host_selection import SlotSearch
+from oarlock._controller.placement.loan import Loan
 from oarlock._controller.placement.reservation import HostUnfit, Renewer, Reservation, ask_all, asked
 from oarlock._controller.placement.suspects import BLAME, Suspects, blame_of
 from oarlock._controller.placement.waiting_line import Place, Urgency
 from oarlock._io.byte_stream import deadline
 from oarlock._io.handshake import join_address, split_address
 from oarlock._io.secret import load_secret
-from oarlock._protocol.agent import Stop, Take
+from oarlock._protocol.agent import Serve, Stop, Take
 from oarlock._protocol.spec import Node, Transport
 from oarlock._protocol.timing import now_s
 from oarlock.errors import Cause, ChannelError, FleetFull, HostLost, Refused, ResourceExhausted
@@ -57,6 +59,24 @@ class Placement(ABC):
         self.ending: Cause | None = None
         """That of the last generation, which `stop` passes on to the agents."""
         self._renewer: Renewer | None = None
+        self.family = secrets.token_hex(8)
+        """The same for placements that may share slots."""
+        self.loan: Loan | None = None
+        """Until its session has started."""
+        self.is_shadow = False
+        """It began with a loan, and has yet to serve."""
+
+    def _lend(self, shadow: Placement, loan: Loan) -> Placement:
+        shadow.family, shadow.secret, shadow.loan, shadow.is_shadow = self.family, self.secret, loan, True
+        shadow.hosts = self.hosts
+        return shadow
+
+    def serve(self) -> None:
+        """Never blocks."""
+        if self.is_shadow:
+            self.is_shadow = False
+            for each in list(self.reservations):
+                each.ask(Serve())
 
     def acquire(self) -> None:
         """Makes every node ready for a new generation. The old one must have been stopped."""
@@ -99,17 +119,26 @@ class Placement(ABC):
 class LocalPlacement(Placement):
     """All workers on this machine, under an agent of the session's own. That begins to load at once."""
 
-    def __init__(self, workers: int, transport: Transport) -> None:
+    def __init__(self, workers: int, transport: Transport, agent: LocalAgent | None = None) -> None:
         super().__init__(workers, local_secret())
         self._transport = transport
-        self._agent: LocalAgent | None = LocalAgent(workers, workers)
+        self._agent: LocalAgent | None = agent or LocalAgent(workers, workers)
+        self._agent.add_user(self)
+
+    def shadow(self, loan: Loan, _: object) -> Placement:
+        """It shares the agent, and so its kept shards."""
+        return self._lend(LocalPlacement(self._workers, self._transport, self._agent), loan)
 
     def _fill(self) -> None:
         if self.reservations and self.reservations[0].open:
             return
+        if self.loan and self._agent:
+            self.nodes = list(self.loan.take("", self.reservations))
+            return
         if self.reservations:
             self._stop_agent()
         agent = self._agent = self._agent or LocalAgent(self._workers, self._workers)
+        agent.add_user(self)
         if self._transport == "tcp":
             connector = Connector(agent.address, self.secret, "localhost")
         else:
@@ -134,7 +163,7 @@ class LocalPlacement(Placement):
 
     def _stop_agent(self, overdue: float = math.inf) -> None:
         if self._agent:
-            self._agent.stop(overdue - now_s())
+            self._agent.drop_user(self, overdue - now_s())
             self._agent = None
 
     def release(self, overdue: float = math.inf) -> None:
@@ -191,6 +220,13 @@ class FleetPlacement(Placement):
         """Before a restart, or a search for room to make one."""
         self._supervised = hosts
 
+    def shadow(self, loan: Loan, avoid: Mapping[str, int]) -> Placement:
+        """It has a place in line of its own, so it may look for hosts while another attempt does."""
+        assert self._supervised
+        place, drained = Place(Urgency.RECOVERY, self._workers), DrainedSlots()
+        hosts = replace(self._supervised, avoid=avoid, place=place, drained=drained, barred=(), starved=())
+        return self._lend(FleetPlacement(self._workers, hosts, self._timeout_s, self._name), loan)
+
     @property
     def _search(self) -> partial[SlotSearch]:
         domains, shared = HostDomains(self.hosts), Counter[str]()
@@ -235,6 +271,10 @@ class FleetPlacement(Placement):
         self._keep_only(each for each in self.reservations if each not in room)
 
     def _fill(self) -> None:
+        if self.loan and self._supervised:
+            if len(self.reservations) < len(self.loan.slots) or not all(r.open for r in self.reservations):
+                self._fill_beside(self.loan, self._supervised)
+            return
         overdue = time.monotonic() + self._timeout_s
         own = Place(Urgency.RECOVERY if self.nodes else Urgency.NEW, self._workers)
         self._place = self._supervised.place if self._supervised else own
@@ -248,6 +288,20 @@ class FleetPlacement(Placement):
             except Refused:  # The secret may have been changed while this waited for a host.
                 if any(each.open for each in self.reservations) or load_secret() == self.secret:
                     raise
+
+    def _fill_beside(self, loan: Loan, supervised: SupervisedHosts) -> None:
+        """Keeps the layout. Ranks that leave a host share one with another replica only if they must."""
+        self._keep_only(())
+        self.hosts, self.nodes, self._place = self._host_list.read(), list(loan.slots), supervised.place
+        held = loan.take(self._name, self.reservations)
+        hosts = [host for host in self.hosts if host not in loan.leaving and host not in self.suspected]
+        try:
+            with contextlib.suppress(Refused):
+                apart = [host for host in hosts if host not in supervised.avoid]
+                return self._keep_layout(apart, held, time.monotonic())
+            self._keep_layout(hosts, held, time.monotonic())
+        except Refused as error:
+            raise FleetFull(str(error)) from None
 
     def _fill_by(self, overdue: float) -> None:
         self.hosts = self._host_list.read()

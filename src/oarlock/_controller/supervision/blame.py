@@ -38,6 +38,9 @@ class Blame:
         self._slow: set[str] = set()
         """Those that are suspected for that alone."""
 
+    def is_on(self, host: str) -> bool:
+        return host in self._suspected
+
     def note_slow(self, hosts: Iterable[str]) -> None:
         """Before each placement. Those that were slow before are trusted again."""
         self._suspected.difference_update(

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
+from oarlock._controller.placement.loan import Loan
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.kept_updates import Kept, Update
 from oarlock._controller.supervision.replica import Replica
@@ -63,11 +64,18 @@ class Attempt(Job, Generic[_T]):
     wanted_updates: Callable[[], tuple[Update | None, Kept]]
     """Any that awaits this session, and those to run after `set_up`."""
     began: float
+    family: object = None
+    """Whose slots it has, unless those are new."""
+    lender: Session | None = None
+    loan: Loan | None = None
+    """These two are for one that shares the slots of a replica."""
+    may_borrow: bool = False
+    """If it finds no free slots, the next will do that. So it has not failed."""
     starved: frozenset[int] = frozenset()
     layout: Sequence[Node] = ()
     """That of one that is under way, for want of any that has started."""
     nodes: Sequence[Node] | None = None
-    """Where its slots are, once it has them. Until then no other attempt begins."""
+    """Where its slots are, once it has them. Only one attempt at a time looks for all of them."""
     is_catching_up: bool = False
     """It has asked that. An update that is under way waits for it, or it would be out of date at once."""
     repeating: Update | None = None

@@ -3,7 +3,8 @@
 It does no I/O and reads no clock. Only the scheduler's thread uses it, and carries out what it returns.
 
 Missing replicas are set up side by side, and take turns only to look for slots. Any other job waits for
-those that run, unless they take so long that they may never return.
+those that run, unless they take so long that they may never return. Shadows and rescues, which `shadows.py`
+asks for, run in the *background*: they wait for no other set-up, and hold up none.
 """
 
 from __future__ import annotations
@@ -13,15 +14,17 @@ import math
 from collections.abc import Callable, Collection, Sequence
 from typing import Generic, TypeVar
 
+from oarlock._controller.placement.loan import Loan
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.builder import RETRIED, Builder
 from oarlock._controller.supervision.jobs import Attempt, Job, hung_after_s
 from oarlock._controller.supervision.kept_updates import Kept, Update, kept_before
 from oarlock._controller.supervision.moves import starved_machines
-from oarlock._controller.supervision.replica import hosts_of
+from oarlock._controller.supervision.replica import Replica, hosts_of
 from oarlock._controller.supervision.retirement import Retiree
 from oarlock._controller.supervision.roster import Roster
+from oarlock._controller.supervision.shadows import Shadows, placed_rescues
 from oarlock._controller.supervision.waiter import Waiter
 from oarlock.errors import FleetFull, SessionClosed, SessionEnded
 
@@ -55,6 +58,10 @@ class Planner(Generic[_T]):
         self._serving_before_move = 0
         """Until that restart serves."""
         self._most_serving, self._served_in_a_drain = 0, False
+        self.shadows = Shadows(roster)
+        self._found_no_slots = False
+        """So the next successor borrows them."""
+        self._may_drain_on_loan = True
         self.jobs: list[Job] = []
         self.unreported: list[SessionEnded] = []
         self.discarded: list[Session] = []
@@ -77,9 +84,18 @@ class Planner(Generic[_T]):
     def set_ups(self) -> list[Attempt[_T]]:
         return [each for each in self.attempts if not each.error]
 
+    def _is_background(self, job: Job) -> bool:
+        if not (isinstance(job, Attempt) and job.loan):
+            return False
+        return job.is_abandoned or not self.shadows.is_successor(job)
+
+    @property
+    def _foreground(self) -> list[Attempt[_T]]:
+        return [each for each in self.set_ups if not self._is_background(each)]
+
     @property
     def _has_most_set_ups(self) -> bool:
-        return len(self.set_ups) >= self._roster.replicas_wanted + _SPARE_SET_UPS
+        return len(self._foreground) >= self._roster.replicas_wanted + _SPARE_SET_UPS
 
     def note_replace(self) -> None:
         self._backoff.reset()
@@ -110,11 +126,21 @@ class Planner(Generic[_T]):
         endings, self._roster.endings = self._roster.endings, []
         for ending, replica in endings:
             self.unreported.append(ending)
+            placement = replica.session._placement
+            lender = self.shadows.lender_of(placement.family) if placement.is_shadow else None
+            if lender and not isinstance(ending, SessionClosed):  # That says nothing about its hosts.
+                if now - replica.ready_at >= _STABLE_S:
+                    self.shadows.backoff(lender).reset()
+                self.shadows.backoff(lender).fail(now, replica.ready_at)
+                continue
             if now - replica.ready_at >= _STABLE_S:
                 self._outage_backoff.reset()
                 self._vacancy_backoff.reset()
                 self._spare_backoff.reset()
             self._builder.blame.ended(ending, hosts_of(replica.session))
+            heir = None if self._builder.is_local else self.shadows.lender_of(placement.family)
+            if heir and ending.host and ending.host in heir.hosts and self._builder.blame.is_on(ending.host):
+                heir.blamed_host = ending.host
             self._note_failure(ending, waiters, now, replica.ready_at)
 
     def _note_failure(
@@ -145,7 +171,8 @@ class Planner(Generic[_T]):
     @property
     def keeps_place(self) -> bool:
         """Between attempts, only a missing replica or a successor keeps its place in line for slots."""
-        return not self.is_suspended and bool(self._roster.vacancies or self._roster.needs_successor)
+        roster, loans = self._roster, sum(bool(each.loan) for each in self._foreground)
+        return not self.is_suspended and (roster.vacancies > loans or (roster.needs_successor and not loans))
 
     def note_room(self) -> None:
         self._backoff.reset()
@@ -156,17 +183,35 @@ class Planner(Generic[_T]):
         self._most_serving = min(max(self._most_serving, len(roster.serving)), roster.replicas_wanted)
         for retiree in roster.retiring:
             retiree.since = min(retiree.since, now)
+        if rescued := placed_rescues(self.attempts):
+            roster.drop_shadows(rescued)
         self._discard_spent()
         for attempt in self.attempts:
             attempt.import_limit_s = self._import_limit_s(attempt)
-            held = attempt.session
-            if held and self.seems_hung(attempt, now) and not self._is_of_use(attempt, held):
+            if not (held := attempt.session):
+                continue
+            is_hung = self.seems_hung(attempt, now)
+            if (is_hung and not self._is_of_use(attempt, held)) or self.shadows.is_needless(
+                attempt, self.attempts
+            ):
                 self._abandon(attempt, held)
+            elif self._is_background(attempt):
+                self._give_up_if_late(attempt, now)
         if self._has_most_set_ups:
             self._give_up_on_oldest_set_up(now)
 
     def _discard_spent(self) -> None:
         roster = self._roster
+        if not roster.spent:
+            return
+        # Only the last of a family may be restarted, or two could come to serve in the same slots.
+        families = {each.family for each in (*roster.serving, *roster.standbys)}
+        families |= {each.family for each in self.attempts if each.nodes is not None or not each.loan}
+        for session in roster.spent[::-1]:
+            if session._placement.family in families:
+                self.discarded.append(session)
+                roster.spent.remove(session)
+            families.add(session._placement.family)
         # While nothing serves, the session that is being started may need the slots of any that has ended.
         must_yield = not roster.serving and self._builder.lacks_slots
         spare = len(roster.spent) - roster.missing
@@ -185,12 +230,15 @@ class Planner(Generic[_T]):
         attempt.is_abandoned = True
 
     def _give_up_on_oldest_set_up(self, now: float) -> None:
-        for attempt in self.set_ups[:1]:
-            is_late = now - attempt.in_users_code_since > self._give_up_after_s
-            if attempt.session and is_late and self.seems_hung(attempt, now):
-                _log.warning("set_up has taken over %g s, so its session is ended", self._give_up_after_s)
-                self._abandon(attempt, attempt.session)
-                self._give_up_after_s *= 2
+        for attempt in self._foreground[:1]:
+            self._give_up_if_late(attempt, now)
+
+    def _give_up_if_late(self, attempt: Attempt[_T], now: float) -> None:
+        is_late = now - attempt.in_users_code_since > self._give_up_after_s
+        if attempt.session and is_late and self.seems_hung(attempt, now):
+            _log.warning("set_up has taken over %g s, so its session is ended", self._give_up_after_s)
+            self._abandon(attempt, attempt.session)
+            self._give_up_after_s *= 2
 
     def _is_of_use(self, attempt: Attempt[_T], session: Session) -> bool:
         is_in_the_way = session._placement.is_draining and self._roster.serving
@@ -229,12 +277,13 @@ class Planner(Generic[_T]):
 
     def next_job(self, waiters: Collection[Waiter[_T]], now: float) -> Job | None:
         """It is in `jobs` until `finish`."""
-        if not self._is_free(now):
-            return None
-        if self.unreported:
+        is_free = self._is_free(now)
+        if is_free and self.unreported:
             job, self.unreported = Job(endings=self.unreported), []
-        elif self._wants_attempt(waiters, now):
+        elif is_free and self._wants_attempt(waiters, now):
             job = self._next_attempt(now)
+        elif not self.is_suspended and (lent := self.shadows.next_loan(self.attempts, self.discarded, now)):
+            job = self._attempt_beside(*lent, now, is_spare=True)
         else:
             return None
         self.jobs.append(job)
@@ -242,12 +291,14 @@ class Planner(Generic[_T]):
 
     def _is_free(self, now: float) -> bool:
         """Whether a job may start. New weights may well take longer than any did before."""
-        roster, busy = self._roster, [each for each in self.jobs if not self.seems_hung(each, now)]
-        placed = [each for each in self.set_ups if each.nodes is not None]
-        if roster.vacancies > len(placed) and all(each in placed for each in busy):
+        roster = self._roster
+        busy = [each for each in self.jobs if not (self.seems_hung(each, now) or self._is_background(each))]
+        placed = [each for each in self._foreground if each.nodes is not None]
+        filling = [each for each in placed if not (each.loan and self.shadows.lender_of(each.family))]
+        if roster.vacancies > len(filling) and all(each in placed for each in busy):
             return True
         if roster.serving:
-            is_awaited = any(roster.is_awaited(each.version) for each in self.attempts)
+            is_awaited = any(roster.is_awaited(each.version) for each in self._foreground)
         else:
             is_awaited = any(self._may_end_outage(each, now) for each in self.set_ups)
         return not busy and (bool(self.unreported) or not is_awaited)
@@ -262,30 +313,67 @@ class Planner(Generic[_T]):
         roster = self._roster
         if self.is_suspended or not self._backoff.is_over(now) or self._may_move or self._has_most_set_ups:
             return False
-        if self._moving and roster.vacancies <= 1 + len(self.set_ups):
+        if self._moving and roster.vacancies <= 1 + len(self._foreground):
             return False
         if not roster.serving:
             # Nothing says how long the first set-up may take, but that somebody asks again.
             is_known = self._builder.longest_set_up_s is not None
             return bool(waiters or is_known or len(self.attempts) < roster.vacancies)
-        if self.discarded:  # Their slots are about to be free.
+        if not (roster.missing or roster.seeks_better_hosts):
             return False
+        if any(
+            not self.shadows.lender_of(each._placement.family) or not roster.vacancies
+            for each in self.discarded
+        ):
+            # Their slots, or their memory, are about to be free.
+            return False
+        leaving = None if roster.vacancies else roster.next_to_leave
+        if leaving and any(
+            each.family == leaving.family and self._is_background(each) for each in self.attempts
+        ):
+            return False  # That is about to be abandoned.
         is_one_going = any(each.is_about_to_go(now) for each in roster.retiring)
         if is_one_going and not (roster.spent or roster.vacancies):
             return False
         if not self._builder.is_local:
-            return roster.missing > 0 or (roster.seeks_better_hosts and not self.jobs)
+            return roster.missing > 0 or all(map(self._is_background, self.jobs))
         # No slots limit one machine, so a standby leaves the old session time to give its memory back.
         return roster.needs_successor or (roster.missing > 0 and not roster.retiring)
 
+    def _attempt_beside(self, lender: Replica[_T], loan: Loan, now: float, *, is_spare: bool) -> Attempt[_T]:
+        return Attempt[_T](
+            version=self._roster.version,
+            session=None,
+            avoid=self._roster.hosts_to_avoid() if loan.leaving else {},
+            is_spare=is_spare,
+            is_outage=False,
+            is_recovery=False,
+            wanted_updates=self._wanted_updates,
+            can_wait=True,
+            draining=None,
+            began=now,
+            family=lender.family,
+            lender=lender.session,
+            loan=loan,
+        )
+
     def _next_attempt(self, now: float) -> Attempt[_T]:
         roster, draining = self._roster, self._roster.draining
-        others = [each.nodes for each in self.set_ups if each.nodes and not self.seems_hung(each, now)]
+        lent = (
+            self.shadows.loan_for_successor(self.attempts, self.discarded) if roster.needs_successor else None
+        )
+        found_no_slots, self._found_no_slots = self._found_no_slots, False
+        if lent and found_no_slots:
+            self._may_drain_on_loan = not lent[1].leaving  # If this fails, a restart gets its turn.
+            return self._attempt_beside(*lent, now, is_spare=False)
+        may_borrow = bool(lent and (self._may_drain_on_loan or not lent[1].leaving))
+        self._may_drain_on_loan = True
+        others = [each.nodes for each in self._foreground if each.nodes and not self.seems_hung(each, now)]
         avoid = roster.hosts_to_avoid()
         avoid.update(host for nodes in others for host in {node.host for node in nodes})
         attempt = Attempt[_T](
             version=roster.version,
-            session=roster.spent.pop() if roster.spent else None,
+            session=(spent := roster.spent.pop() if roster.spent else None),
             avoid=avoid,
             is_spare=not roster.needs_successor,
             is_outage=not (roster.serving or others),
@@ -293,13 +381,16 @@ class Planner(Generic[_T]):
             wanted_updates=self._wanted_updates,
             can_wait=bool(roster.retiring) or not roster.missing,
             # A set-up that is only slow has the room for a second session, and needs no restart.
-            draining=draining.session if draining and not self.set_ups else None,
+            draining=draining.session if draining and not self._foreground else None,
+            family=spent._placement.family if spent else None,
+            may_borrow=may_borrow,
             began=now,
             layout=others[0] if others else (),
         )
         self._builder.blame.note_slow(roster.moves.avoided)
         if attempt.is_spare and attempt.can_wait:
-            attempt.avoid = roster.moves.hosts_to_avoid(roster.serving, attempt.avoid)
+            blamed = {each.blamed_host: 1 for each in roster.serving if each.blamed_host}
+            attempt.avoid = {**roster.moves.hosts_to_avoid(roster.serving, attempt.avoid), **blamed}
             attempt.starved = frozenset(() if roster.missing else starved_machines(roster.serving))
         return attempt
 
@@ -310,12 +401,15 @@ class Planner(Generic[_T]):
             return
         if job.replica:
             roster.standbys.append(job.replica)
+            self._may_drain_on_loan = True
             if job.replica.is_draining:  # It will try to move again.
                 self._spare_backoff.fail(now, job.began)
             return
         if job.session:
             roster.spent.insert(0, job.session)
-        if job.goes_back and not job.gave_up:
+        if job.loan and job.is_spare:
+            self._fail_beside(job, now)
+        elif job.goes_back and not job.gave_up:
             _log.error(
                 "the session failed on its new hosts, so it returns to the draining one", exc_info=job.error
             )
@@ -323,8 +417,19 @@ class Planner(Generic[_T]):
             self._fail(job, job.error, waiters, now)
         elif job.has_room_to_move:
             self._may_move = job.draining
+        elif job.may_borrow:
+            self._found_no_slots = True
         else:
             self._backoff.fail(now, job.began)
+
+    def _fail_beside(self, attempt: Attempt[_T], now: float) -> None:
+        """It fails no request, since a session that has the hosts to itself may well succeed."""
+        if lender := self.shadows.lender_of(attempt.family):
+            self.shadows.backoff(lender, attempt.loan).fail(now, attempt.began)
+        if attempt.gave_up:
+            _log.error("on_failure raised", exc_info=attempt.gave_up)
+        elif attempt.error and not isinstance(attempt.error, RETRIED) and not self._builder.is_closed:
+            _log.error("the supervisor could not set up a shadow", exc_info=attempt.error)
 
     def _make_room(self, attempt: Attempt[_T], is_replacement: bool, now: float) -> None:
         serving = self._roster.serving
@@ -351,6 +456,8 @@ class Planner(Generic[_T]):
                 each for each in concerned if not each.update or failed in kept_before(kept, each.update)
             ]
         self._note_failure(error, waiters, now, attempt.began)
+        if self._roster.wants_second and self._roster.needs_successor and not self._roster.vacancies:
+            self._roster.wants_second, self._roster.second_error = None, error
         if isinstance(error, FleetFull):
             self._make_room(attempt, any(each.replaces for each in concerned), now)
         if attempt.gave_up and concerned:

@@ -59,6 +59,14 @@ class Replica(Generic[_T]):
     """Decides which keys it serves. Whichever takes its place takes that too."""
     blocks: Blocks = field(default_factory=Blocks)
     move: Move | None = None
+    family: object = field(default_factory=object)
+    """The same for sessions that share slots. Only one of those may serve."""
+    blamed_host: str = ""
+    """It took over as a shadow, on a host where sessions keep failing. So it moves, if others have room."""
+    is_steady: bool = True
+    """It has been silent, or has not, for long enough to compare it with its shadow."""
+    silent_hosts: frozenset[str] = frozenset()
+    """While it is silent, those of its hosts whose agents are too."""
     is_shunned: bool = False
     """It fails far more requests than its peers, so it gets only probes (failing.py)."""
     ejection: SessionEnded | None = None
@@ -97,6 +105,10 @@ class Replica(Generic[_T]):
 
     def overlaps(self, other: Replica[_T]) -> bool:
         return not self.hosts.isdisjoint(other.hosts)
+
+    def find_silent_hosts(self) -> None:
+        slots = self.session._generation.slots if self.session._is_suspect() else {}
+        self.silent_hosts = frozenset(node.host for node, each in slots.items() if each.is_late())
 
     @property
     def is_sound(self) -> bool:

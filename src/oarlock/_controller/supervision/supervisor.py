@@ -87,6 +87,7 @@ class Supervisor(Generic[_T]):
     set up, restarts what ends, and leaves draining hosts. `on_failure` gets the error that ended each
     generation, and that of each attempt to start one that will be retried. It and `set_up` run on the
     supervisor's threads. `set_up` must be thread-safe, since replicas are set up side by side.
+    With `shadow`, each replica also has a standby in its own slots.
 
     `check(state)` runs on each session once a second, as a request would. A session is replaced if that
     raises three times in a row, or if it fails far more requests than the other replicas do.
@@ -99,6 +100,7 @@ class Supervisor(Generic[_T]):
         *,
         replicas: int = 1,
         standby: int = 0,
+        shadow: bool = False,
         patience_s: float = 300,
         retire_timeout_s: float = 60,
         on_failure: Callable[[OarlockError], object] = _log_failure,
@@ -110,10 +112,12 @@ class Supervisor(Generic[_T]):
                 raise ValueError(f"{name} must be a finite number of seconds, not {seconds!r}")
         if operator.index(standby) < 0:
             raise ValueError(f"standby must be a number of sessions, not {standby!r}")
+        if not isinstance(shadow, bool):
+            raise TypeError(f"shadow must be True or False, not {shadow!r}")
         if check is not None:
             check_function(check, "check")
         self._patience_s, self._longest_wait_s = patience_s, max(patience_s, _LEAST_WAIT_S)
-        self._roster = roster = Roster[_T](_checked_replicas(replicas), standby)
+        self._roster = roster = Roster[_T](_checked_replicas(replicas), standby, shadow)
         self._id = secrets.token_hex(8)
         set_up = partial(_with_kept_values, set_up, roster)
         set_up = partial(_metered, set_up, show_replicas(options.get("name") or "", self._count_replicas))

@@ -1,0 +1,112 @@
+"""Keeps a shadow from harming the generation whose slots it shares.
+
+A shadow *gives way* until it serves, or until that generation has ended. Meanwhile its threads get a core
+only when no other wants it, and it goes first when memory runs out. journal/shadows.md has the measurements.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import os
+import resource
+from collections.abc import Iterable
+from pathlib import Path
+
+from oarlock._health.causes import of_host
+from oarlock._host.containment import descendants
+from oarlock._host.relay_handle import RelayHandle
+from oarlock._os.cpu_limits import available_memory_bytes, usable_memory_bytes
+from oarlock.errors import OutOfResources
+
+_FIRST_TO_BE_KILLED = "1000"
+_REMEDY = "load the weights with keep=True and do not copy them, or use a standby on other hosts"
+
+
+def _reserve_bytes() -> int:
+    """What a shadow must leave free."""
+    return min(usable_memory_bytes() // 32, 1 << 30)
+
+
+def _anonymous_bytes(pid: int) -> int:
+    with contextlib.suppress(OSError, IndexError):
+        return int(Path(f"/proc/{pid}/status").read_bytes().split(b"RssAnon:")[1].split()[0]) << 10
+    return 0
+
+
+def private_bytes(relay: RelayHandle | None) -> int:
+    """About what a second generation like it would add. Its relay has what all share with their template."""
+    if not (pid := relay and relay.living_pid):
+        return 0
+    shared = _anonymous_bytes(pid)
+    return sum(max(0, _anonymous_bytes(each) - shared) for each in descendants(pid))
+
+
+def shortage(needed_bytes: int, promised_bytes: int) -> str:
+    """Why a shadow may not start, if it may not. `promised_bytes` are what other shadows have yet to take."""
+    room = max(0, available_memory_bytes() - _reserve_bytes() - promised_bytes)
+    if room and needed_bytes <= room:
+        return ""
+    return (
+        f"has too little memory for a second session in the same slots: the first takes {needed_bytes >> 20} "
+        f"MiB of its own, and {room >> 20} MiB are to spare. Free some, {_REMEDY}"
+    )
+
+
+@functools.cache
+def _low_policy() -> int:
+    """Linux lets a thread leave `SCHED_IDLE` only at the word of a process that may raise priorities."""
+    limit = resource.getrlimit(resource.RLIMIT_NICE)[0]
+    if limit == resource.RLIM_INFINITY or limit >= 20:
+        return os.SCHED_IDLE
+    with contextlib.suppress(OSError):
+        nice = os.getpriority(os.PRIO_PROCESS, 0)
+        os.setpriority(os.PRIO_PROCESS, 0, min(nice, 0) - 1)
+        os.setpriority(os.PRIO_PROCESS, 0, nice)
+        return os.SCHED_IDLE
+    return os.SCHED_BATCH
+
+
+def _change(relay: RelayHandle, old_policy: int, policy: int, kill_score: str) -> None:
+    """Parents go first, since what they start inherits both. A policy that others have set stays."""
+    family = [relay.living_pid] if relay.living_pid else []
+    for pid in family:
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{pid}/oom_score_adj").write_text(kill_score)
+        with contextlib.suppress(OSError):
+            for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+                with contextlib.suppress(OSError):
+                    if os.sched_getscheduler(thread) == old_policy:
+                        os.sched_setscheduler(thread, policy, os.sched_param(0))
+        if pid == family[0]:
+            family += descendants(pid)
+
+
+class GivingWay:
+    def __init__(self) -> None:
+        self._relays: set[RelayHandle] = set()
+        self._just_raised: set[RelayHandle] = set()
+        """A thread may have been born low meanwhile."""
+        self._own_score = "0"
+        with contextlib.suppress(OSError):
+            self._own_score = Path("/proc/self/oom_score_adj").read_text()
+
+    def limit_to(self, relays: Iterable[RelayHandle]) -> None:
+        before, self._relays = self._relays, set(relays)
+        for relay in self._relays - before:
+            _change(relay, os.SCHED_OTHER, _low_policy(), _FIRST_TO_BE_KILLED)
+        for relay in before - self._relays:
+            self._raise(relay)
+            self._just_raised.add(relay)
+
+    def _raise(self, relay: RelayHandle) -> None:
+        _change(relay, _low_policy(), os.SCHED_OTHER, self._own_score)
+
+    def tick(self) -> None:
+        raised, self._just_raised = self._just_raised - self._relays, set()
+        for relay in raised:
+            self._raise(relay)
+        if self._relays and (left := available_memory_bytes()) < _reserve_bytes():
+            for relay in self._relays:
+                text = f"has only {left >> 20} MiB of memory left, so it ended a shadow: {_REMEDY}"
+                relay.end(of_host(relay.node, OutOfResources, text))
