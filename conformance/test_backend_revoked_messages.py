@@ -12,7 +12,7 @@ import torch.distributed as dist
 import oarlock
 from oarlock._collectives.context import current
 from tests.support.processes import until
-from tests.support.steps import InSteps, see_errors
+from tests.support.steps import InSteps, see_errors, slow_step
 
 REFUSED = "MessageRefused"
 
@@ -35,7 +35,8 @@ def session(workers):
     see_errors(workers)
     with workers.step():
         workers.on(0).send(send_step, 9)
-        assert outcome(workers.on(1).call(receive_step)) == 9
+        answer = workers.on(1).call(receive_step)
+    assert outcome(answer) == 9
 
 
 TAGS = itertools.count(101)
@@ -100,11 +101,13 @@ def test_recover_discards_tensors_of_every_tag(session):
     with session.step():
         for tag in (1, 2):
             session.on(0).send(send_step, tag, tag=tag)
-        assert outcome(session.on(1).call(receive_step, tag=2)) == 2
+        answer = session.on(1).call(receive_step, tag=2)
+    assert outcome(answer) == 2
     session.recover()
     with session.step():
         session.on(0).send(send_step, 5, tag=1)
-        assert outcome(session.on(1).call(receive_step, tag=1)) == 5
+        answer = session.on(1).call(receive_step, tag=1)
+    assert outcome(answer) == 5
 
 
 @pytest.mark.parametrize("bad_rank", [0, 1, None])
@@ -120,7 +123,8 @@ def test_an_irecv_of_an_earlier_command_fails_and_is_never_filled(session, bad_r
     see_errors(session)
     with session.step():
         session.on(0).send(send_step, 1)
-        assert (outcome(session.on(1).call(receive_step)), int(into.get())) == (1, -1)
+        answer = session.on(1).call(receive_step)
+    assert (outcome(answer), int(into.get())) == (1, -1)
 
 
 @pytest.mark.parametrize("count", [1, 1 << 20])
@@ -157,7 +161,7 @@ def test_an_irecv_that_is_refused_stops_no_send_before_its_wait(session):
         send_step(3)
         work.wait()
 
-    with session.step():
+    with slow_step():
         session.on(2).send(dist.send, torch.tensor([1]), 0)
         session.on(0).send(dist.recv, torch.tensor([-1]), 2)
         session.on(2).send(check, True)
@@ -200,7 +204,7 @@ def test_a_failed_commands_half_sent_isend_arrives_as_it_was_though_its_tensor_i
         return int(into.min()), int(into.max())
 
     tensor = session.on(0).call(torch.ones, 1 << 23)
-    with session.step():
+    with slow_step():
         session.on(0).send(fail, tensor)
         session.on(0).call(lambda tensor: len(tensor.fill_(2)), tensor).get()
         assert outcome(session.on(1).call(receive)) == (1, 1)

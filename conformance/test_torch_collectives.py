@@ -138,7 +138,8 @@ def test_autograd_notices_a_saved_tensor_that_is_received_into(session, sent):
 
     with session.step():
         session.on(0).send(oarlock.send, sent, 1)
-        assert session.on(1).call(receive).get()
+        answer = session.on(1).call(receive)
+    assert answer.get()
 
 
 def test_a_sum_in_place_that_overwrites_nothing_saved_keeps_its_gradient(session):

@@ -458,17 +458,20 @@ def test_a_depth_of_the_sessions_own_fixes_it_too_and_so_a_withdrawal_loses_no_c
         assert session.call(script["step"], objects).get() == {(0,) * 6}
 
 
-def test_a_change_that_waits_for_a_step_is_refused_if_a_second_stream_opens_meanwhile():
-    script = run(VERSIONS)
-    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as pool:
-        session.send(script["Model"])
-        script["CONSTANT"] = 1
-        with session.step():
-            session.send(int)
-            changing = pool.submit(session.send, script["Model"])
-            until(lambda: session._sequencer.steps.held_until_s)
-            session.stream()
-        assert isinstance(changing.exception(60), oarlock.Refused)
+@pytest.mark.parametrize("depth", [None, 1])
+def test_a_steps_fresh_copy_is_refused_if_a_second_stream_opens_before_it_is_issued(depth):
+    table = [0]
+
+    class Model:
+        def read(self):
+            return table[0]
+
+    with oarlock.Session(2) as session:
+        model, table[0] = session.call(Model), 1
+        with pytest.raises(oarlock.Refused, match="'table'"), session.step():
+            session.send(Model)
+            session.stream(depth)
+        assert session.call(lambda model: model.read(), model).gather(60) == [0, 0]
 
 
 @pytest.mark.parametrize("use", ["TABLE.append(0)", "helper()", "global TABLE; TABLE = 0"])

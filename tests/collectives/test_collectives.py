@@ -12,6 +12,7 @@ import oarlock
 from tests.support import sessions as rig
 from tests.support.proxy import proxied_session
 from tests.support.sessions import MB
+from tests.support.steps import slow_step
 from tests.support.work import contribution, digest
 
 LAYOUTS = [*rig.LAYOUTS, (1, 4, 2), (2, 2, 2, 1)]
@@ -222,7 +223,8 @@ def test_values_arrive_whole_and_in_order_across_commands(session):
     for source, to, into in [(0, 1, None), (3, 0, np.asarray), (1, 3, strided), (1, 0, None)]:
         with session.step():
             session.on(source).send(send, to)
-            assert session.on(to).call(receive, source, into).get(timeout_s=60) == (True, [None, "x"])
+            answer = session.on(to).call(receive, source, into)
+        assert answer.get(timeout_s=60) == (True, [None, "x"])
 
 
 def passed_on(x):
@@ -269,7 +271,7 @@ def test_a_small_send_needs_no_receiver_yet(session):
     def receive_all():
         return [int(oarlock.recv(peer).max()) for peer in range(4) if peer != oarlock.rank()]
 
-    with session.step():
+    with slow_step():
         for rank in reversed(range(4)):
             session.on(rank).call(send_to_all).get(timeout_s=60)
         rig.works(session)

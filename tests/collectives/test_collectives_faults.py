@@ -11,6 +11,7 @@ from tests.support import work
 from tests.support.processes import part_of, until
 from tests.support.proxy import proxied_session
 from tests.support.sessions import MB, PROMISE_S
+from tests.support.steps import slow_step
 from tests.support.work import digest, pattern, perform
 
 AT_ONCE_S = 5
@@ -163,8 +164,9 @@ def test_a_cycle_of_sends_or_receives_is_shown(call):
 def test_a_value_that_is_not_the_one_expected_is_a_mismatch(local, value, options, shown):
     with local.step():
         local.on(0).send(oarlock.send, value, 1)
-        with rig.raises_within(AT_ONCE_S, oarlock.CollectiveMismatch) as caught:
-            local.on(1).call(oarlock.recv, 0, **options).get()
+        answer = local.on(1).call(oarlock.recv, 0, **options)
+    with rig.raises_within(AT_ONCE_S, oarlock.CollectiveMismatch) as caught:
+        answer.get()
     assert shown in caught.value.cause
 
 
@@ -192,7 +194,7 @@ def test_waiting_for_a_worker_that_is_busy_or_moving_is_no_failure(reason):
 @pytest.mark.long
 @pytest.mark.parametrize("size_bytes", [MB, 32 * MB], ids=["sender long gone", "sender waiting"])
 def test_a_value_that_crawls_is_no_failure(size_bytes):
-    with proxied_session() as (session, proxy), session.step():
+    with proxied_session() as (session, proxy), slow_step():
         session.on(0).send(oarlock.send, None, 3)
         session.on(3).call(oarlock.recv, 0).get(timeout_s=60)
         proxy.piece_bytes, began = lambda: 1 << 14, time.monotonic()
@@ -206,7 +208,7 @@ def test_a_value_that_crawls_is_no_failure(size_bytes):
 @pytest.mark.parametrize("size_bytes", [10_000, 32 * MB])
 @pytest.mark.timeout(60)
 def test_a_failed_link_is_an_error_while_the_sender_goes_on(fault, size_bytes):
-    with proxied_session() as (session, proxy), session.step():
+    with proxied_session() as (session, proxy), slow_step():
         session.on(0).send(oarlock.send, None, 3)
         session.on(3).call(oarlock.recv, 0).get(timeout_s=60)
         ref = session.on(3).call(oarlock.recv, 0)

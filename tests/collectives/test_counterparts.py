@@ -20,6 +20,7 @@ import oarlock
 from oarlock._collectives.context import current
 from tests.support import sessions as rig
 from tests.support.processes import until
+from tests.support.steps import slow_step
 
 
 def crosswise(session, step, shared):
@@ -52,7 +53,7 @@ def test_a_kept_group_sums_on_the_stream_that_calls_it(layout):
 def test_a_kept_group_sends_on_the_stream_that_calls_it():
     with oarlock.Session(2) as session:
         group, first, second = session.call(oarlock.group, [0, 1]), session.stream(), session.stream()
-        with first.step(), second.step():
+        with slow_step():
             first.on(0).call(lambda group: group.send("first", 1), group).get()
             second.on(0).call(lambda group: group.send("second", 1), group).get()
             received = [each.on(1).call(lambda group: group.recv(0), group).get() for each in (second, first)]
@@ -230,10 +231,12 @@ def test_a_recv_that_a_signal_handler_breaks_off_never_drops_its_message(where):
         except Alarm:
             return oarlock.recv(0)
 
-    with oarlock.Session(2, transport="tcp") as session, session.step():
-        session.on(0).send(lambda: [oarlock.send(word, 1) for word in ("first", "second")])
+    with oarlock.Session(2, transport="tcp") as session:
+        with session.step():
+            session.on(0).send(lambda: [oarlock.send(word, 1) for word in ("first", "second")])
+            answer = session.on(1).call(receive)
         with pytest.raises(oarlock.CollectiveMismatch, match=r"broke off .*recv"):
-            session.on(1).call(receive).get()
+            answer.get()
 
 
 def test_an_error_from_code_that_looks_at_its_caller_is_not_taken_for_a_signal(local):

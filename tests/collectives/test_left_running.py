@@ -15,6 +15,7 @@ import oarlock
 from oarlock._collectives.context import current
 from oarlock._native import current_permit
 from tests.support.processes import until
+from tests.support.steps import slow_step
 
 
 def on_a_thread(job):
@@ -248,7 +249,7 @@ def test_a_send_or_recv_that_waits_as_its_command_ends_keeps_its_place():
         until(current().health.is_waiting)
         return job
 
-    with oarlock.Session(2) as session, session.step():
+    with oarlock.Session(2) as session, slow_step():
         first, second = session.on(0), session.on(1)
         job = first.call(leave_waiting, oarlock.recv, 1)
         session.sync()
@@ -275,10 +276,12 @@ def test_a_send_that_is_still_pickling_as_its_command_ends_is_not_overtaken():
         on_a_thread(lambda: oarlock.send(Slow(), 1))
         has_begun.wait()
 
-    with oarlock.Session(2) as session, session.step():
-        session.on(0).send(leave_pickling)
-        session.on(0).send(oarlock.send, "new", 1)
-        assert session.on(1).call(lambda: [oarlock.recv(0), oarlock.recv(0)]).get() == ["old", "new"]
+    with oarlock.Session(2) as session:
+        with session.step():
+            session.on(0).send(leave_pickling)
+            session.on(0).send(oarlock.send, "new", 1)
+            answer = session.on(1).call(lambda: [oarlock.recv(0), oarlock.recv(0)])
+        assert answer.get() == ["old", "new"]
 
 
 def test_a_recv_that_a_failed_step_left_waiting_takes_no_later_steps_value():
@@ -293,7 +296,8 @@ def test_a_recv_that_a_failed_step_left_waiting_takes_no_later_steps_value():
     with oarlock.Session(2) as session:
         assert session.on(1).call(fail).fetch().exception().type_name == "ValueError"
         with session.step():
-            assert session.call(step).get(1) == [0, 1, 2]
+            answer = session.call(step)
+        assert answer.get(1) == [0, 1, 2]
 
 
 def test_a_collective_that_bypasses_the_public_calls_gets_no_later_commands_tag():

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import oarlock
 from tests.collectives.test_pipelines_and_swaps import pass_value
 from tests.collectives.test_unseen_errors import fail_on, quiet, refused, see
-from tests.support.steps import InSteps
+from tests.support.steps import InSteps, slow_step
 
 
 def count(served, tokens, bad_ranks=()):
@@ -30,17 +30,18 @@ def test_so_may_stages_after_one_that_their_last_has_failed():
 
 
 def test_a_recv_may_wait_through_a_command_in_which_its_sender_only_prepares():
-    with quiet(2) as session, session.step():
-        batch = session.on(0).call(int, 2)
-        received = session.on(1).call(oarlock.recv, 0)
-        session.on(0).send(oarlock.send, batch, 1)
+    with quiet(2) as session:
+        with session.step():
+            batch = session.on(0).call(int, 2)
+            received = session.on(1).call(oarlock.recv, 0)
+            session.on(0).send(oarlock.send, batch, 1)
         assert received.get() == 2
 
 
 def test_another_thread_may_probe_the_workers_in_the_middle_of_a_step():
     with quiet(2) as session, ThreadPoolExecutor(1) as prober:
         served, probes = session.put({"tokens": 1}), session.stream()
-        with session.step():
+        with slow_step():
             session.on(0).send(count, served, 1)
             assert prober.submit(lambda: probes.call(len, served).get()).result() == 1
             assert session.on(1).call(count, served, 1).get() is None

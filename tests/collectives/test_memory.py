@@ -15,6 +15,7 @@ import oarlock
 from oarlock._collectives import api, communicator, node_memory, ring_transport, uniform
 from oarlock._worker import shard_memory
 from tests.support import sessions as rig
+from tests.support.steps import slow_step
 
 MIB = 1 << 20
 
@@ -199,7 +200,7 @@ def test_a_quiet_ring_gives_its_pages_back_but_never_an_unread_message(local):
 
     sender, receiver, message = local.on(0), local.on(1), np.arange(50_000)
     for _ in range(4):
-        with local.step():
+        with slow_step():
             sender.call(oarlock.send, message, 1).get()
             assert sender.call(trimmed_bytes).get() >= message.nbytes
             assert (receiver.call(oarlock.recv, 0).get() == message).all()
@@ -216,4 +217,5 @@ def test_tidying_survives_memory_that_user_code_has_locked(local):
 
     with local.step():
         local.on(1).send(lambda: oarlock.send(oarlock.recv(0), 0))
-        local.on(0).call(tidy_with_a_locked_ring).get()
+        answer = local.on(0).call(tidy_with_a_locked_ring)
+    answer.get()

@@ -61,7 +61,8 @@ def assert_recovers(session, stream=None):
     see_errors(session)  # Outside a block, any of them could be half a swap.
     with stream.step():
         stream.on(0).send(stage, "s9")
-        assert outcome(stream.on(1).call(stage, "r9")) == 9
+        answer = stream.on(1).call(stage, "r9")
+    assert outcome(answer) == 9
 
 
 PROGRAMS = {  # What each sound `recv` gets, in order. - is a refusal.

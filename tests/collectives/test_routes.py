@@ -10,6 +10,7 @@ import pytest
 import oarlock
 from oarlock._codec.values import Serialized
 from oarlock._collectives.context import current
+from tests.support.steps import slow_step
 
 
 def link():
@@ -101,14 +102,14 @@ def test_threads_that_share_a_link_lose_and_repeat_nothing(session):
     "options", [{"tag": 1}, {"out": np.zeros(6)}, {"out": np.zeros((3, 2))}, {"out": np.zeros((2, 3), "i8")}]
 )
 def test_a_recv_that_differs_is_a_mismatch(session, options):
-    with session.step():
+    with slow_step():
         session.on(0).call(oarlock.send, np.ones((2, 3)), 1).gather()
         with pytest.raises(oarlock.CollectiveMismatch, match="but rank 0 sent"):
             session.on(1).call(lambda: oarlock.recv(0, **options)).gather()
 
 
 def test_a_pickle_is_not_taken_for_an_array_of_its_bytes(session):
-    with session.step():
+    with slow_step():
         session.on(0).call(oarlock.send, "text", 1).gather()
         out = np.empty(Serialized("text").size_bytes, "u1")
         with pytest.raises(oarlock.CollectiveMismatch, match="not a plain array"):
@@ -161,7 +162,8 @@ def test_a_value_does_not_span_an_unseen_error(session):
 
     unseen = session.call(lambda: 1 / (1 - oarlock.rank()))
     with session.step():
-        assert session.call(step).gather()[1] == "refused"
+        answer = session.call(step)
+    assert answer.gather()[1] == "refused"
     with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
         unseen.gather()
 
@@ -192,7 +194,7 @@ def test_posted_receives_are_filled_in_order_whichever_is_awaited(session, tags)
             current().p2p._dispatch = None
         return [awaited(each) for each in [irecv(tag) for tag in tags][::-1]][::-1]
 
-    with session.step():
+    with slow_step():
         session.call(lambda: oarlock.rank() or [isend(value, value % 2) for value in range(2, 6)]).gather()
         assert session.on(1).call(receive).gather() == [[3, 5, 2, 4] if tags[0] else [2, 3, 4, 5]]
 

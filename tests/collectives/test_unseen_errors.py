@@ -363,7 +363,7 @@ def test_workers_mix_nothing_while_the_controller_has_yet_to_hear(gate, tmp_path
         stream.call(relay, tmp_path / "warm-up", route).gather()
         session.send(gate.wait)
         for name, ranks in (("alike", [0, 1]), ("mixed", [1])):
-            with session.step(), session.exclusive():
+            with session.exclusive(), session.step():
                 session.on([0, 1]).send(id, UnloadableOn(ranks))
             step = InSteps(stream).call(relay, tmp_path / name, route).fetch()
         until(lambda: gate.reached)

@@ -15,7 +15,7 @@ from oarlock._collectives.context import current
 from tests.collectives.test_revoked_messages import REFUSED, failing_session, outcome, stage
 from tests.support import sessions as rig
 from tests.support.processes import until
-from tests.support.steps import InSteps, see_errors
+from tests.support.steps import InSteps, see_errors, slow_step
 
 
 @pytest.fixture(params=[None, 1], ids=["no depth", "depth"])
@@ -129,41 +129,16 @@ def test_a_broken_inner_step_leaves_no_value_for_the_outer_one(pair):
             pair.on(0).send(send, 1)
             pair.on(1).send(receive, threading.Lock())
         _, fallback = stages(pair, 2)
-    assert outcome(fallback) == REFUSED
+    assert outcome(fallback) == 2
 
 
-def test_a_broken_step_is_a_failure_at_once_even_for_a_caller_that_never_opened_a_block():
-    def break_off():
-        with contextlib.suppress(TimeoutError), session.step():
-            session.on(0).send(send, 1)
+def test_a_broken_step_is_no_failure_and_leaves_no_value(pair):
+    for tag in 1, 2, 3:
+        with contextlib.suppress(TimeoutError), pair.step():
+            pair.on(0).send(send, 1)
             raise TimeoutError
-
-    def tagged(tag):
-        return [outcome(session.on(rank).call(stage, f"{'sr'[rank]}{tag}")) for rank in range(2)]
-
-    def serve():
-        for tag in 1, 3, 5:
-            assert tagged(tag) == [None, tag]
-            other.submit(break_off).result()
-            assert tagged(tag + 1) == [REFUSED] * 2
-            contextvars.Context().run(session.recover)
-            see_errors(session)
-
-    with failing_session(2) as session, ThreadPoolExecutor(1) as other:
-        contextvars.Context().run(serve)
-
-
-def test_an_expired_step_whose_exclusive_half_runs_leaves_no_value(gate):
-    with oarlock.Session(2, depth=1, on_error=bool) as session:
-        session.send(gate.wait)
-        with session.step(), session.deadline(0):
-            assert isinstance(session.on(1).call(receive).fetch().exception(60), oarlock.Expired)
-            with session.exclusive():
-                session.on(0).send(send, 1)
-        gate.open()
-        assert ask(session, 2) == REFUSED
-        session.recover()
-        assert ask(session, 3) == 3
+        assert [outcome(pair.on(rank).call(stage, f"{'sr'[rank]}{tag}")) for rank in range(2)] == [None, tag]
+        assert ask(pair, 2) == 2
 
 
 def test_a_step_that_is_cancelled_while_its_first_call_waits_refuses_nothing(pair):
@@ -251,7 +226,7 @@ def test_what_a_failed_commands_thread_was_sending_arrives_whole(layout, is_pick
     with failing_session(2, layout) as session:
         assert ask(session, 0) == 0
         state = session.on(0).call(types.SimpleNamespace)
-        with session.step():
+        with slow_step():
             assert outcome(session.on(0).call(fail_while_sending, state)) == "ValueError"
             session.on(0).call(lambda state: state.array.fill(2), state).get()
             assert session.on(1).call(lambda: int(np.max(oarlock.recv(0)))).get() == 1
@@ -264,7 +239,7 @@ def test_a_recv_that_outlives_its_command_keeps_its_place_behind_another_scopes_
 
     with oarlock.Session(2) as session:
         assert ask(session, 0) == 0
-        with session.step():
+        with slow_step():
             state = session.on(1).call(types.SimpleNamespace)
             session.on(1).call(leave_waiting, state, receive).get()
             later = session.on(1).call(types.SimpleNamespace)

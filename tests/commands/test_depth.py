@@ -217,10 +217,11 @@ def test_a_withdrawn_stage_has_messages_refused_until_recover(local, held, gate)
     assert stream.call(lambda: oarlock.allreduce(1).item()).get() == 4
     local.recover()
     with stream.step():
-        assert pipeline(stream, "fresh")[0].result(60) == "fresh"
+        fresh = pipeline(stream, "fresh")
+    assert fresh[0].result(60) == "fresh"
 
 
-def test_a_broken_step_fails_in_its_own_place_behind_a_waiting_recover(held, gate):
+def test_a_broken_step_behind_a_waiting_recover_refuses_nothing(held, gate):
     stream, _ = held
     with pytest.raises(TimeoutError), stream.deadline(0):
         stream.recover(0.01)
@@ -228,9 +229,9 @@ def test_a_broken_step_fails_in_its_own_place_behind_a_waiting_recover(held, gat
         stream.on(0).send(oarlock.send, "stale", 1)
         raise KeyError
     with stream.step():
-        refused = pipeline(stream, "refused")
+        fresh = pipeline(stream, "fresh")
     gate.open()
-    assert all(isinstance(each.exception(60).exception, oarlock.MessageRefused) for each in refused)
+    assert fresh[0].result(60) == "fresh"
     assert stream.backlog().expired == 0
 
 

@@ -28,7 +28,8 @@ def at_once():
 
 def wait():
     with stream.step(), stream.deadline(600):
-        issue("needs new", issue("new"), on=session)
+        new = issue("new")
+    issue("needs new", new, on=session)
 
 def cancel():
     made["first"].cancel()

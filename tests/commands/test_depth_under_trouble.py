@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 import oarlock
-from oarlock._controller.commands import failures, steps
+from oarlock._controller.commands import failures
 from oarlock._controller.transfer.push import Pusher
 from tests.collectives.test_unseen_errors import refused
 from tests.support.processes import until
@@ -44,90 +45,44 @@ def test_commands_that_fail_for_want_of_a_withdrawn_result_refuse_no_sum(gate):
         assert session.call(add_up).get() == 2
         with pytest.raises(oarlock.CommandError, match="was withdrawn"):
             session.sync()
-        with session.step():  # The rest of it runs, so this one's error must be got first.
+        with session.step():
             session.send(int)
             session.on(0).send(id, failed := session.on(0).call(id, withdrawn))
-        with pytest.raises(oarlock.CommandError, match="CollectiveRefused"):
-            session.call(add_up).get()
-        with pytest.raises(oarlock.CommandError, match="was withdrawn"):
+        with pytest.raises(CancelledError):
             failed.get()
         assert session.call(add_up).get() == 2
 
 
-def test_a_broken_step_gives_up_its_room_though_another_threads_command_waits():
+def test_a_broken_step_takes_no_room_from_another_threads_command():
     with oarlock.Session(2, depth=1) as session:
         with pytest.raises(KeyError), ThreadPoolExecutor(1) as pool, session.step():
             received = session.on(1).call(oarlock.recv, 0).fetch()
             other = pool.submit(session.put, 1).result()
             raise KeyError
-        session.recover()
-        assert isinstance(received.exception().exception, oarlock.MessageRefused) and other.get() == 1
+        assert isinstance(received.exception(60), CancelledError) and other.get() == 1
 
 
 @pytest.mark.parametrize("count", [1, 1_000_000])
-def test_a_step_that_spent_its_deadline_waiting_for_its_turn_is_neither_pushed_nor_run(monkeypatch, count):
+def test_a_step_that_spent_its_deadline_behind_other_calls_is_neither_pushed_nor_run(monkeypatch, count):
     async def request():
         async with session.step(), session.deadline(0.01):
+            await session.aio.send(list.append, log, 1)
             ref = await session.aio.call(len, np.ones(count))
         return await ref.aio.get()
 
     async def main():
+        ahead = asyncio.create_task(session._queue.bridge.run(may_go.wait, is_quick=False))
         late = asyncio.create_task(request())
-        async with session.step():
-            await asyncio.sleep(0)
-            await asyncio.sleep(0.02)
+        await asyncio.sleep(0.05)
+        may_go.set()
         with pytest.raises(oarlock.Expired):
-            await late
+            await asyncio.gather(ahead, late)
 
     monkeypatch.setattr(Pusher, "push", None)
     with oarlock.Session(1, depth=1) as session:
+        log, may_go = session.put([]), threading.Event()
         asyncio.run(main())
-
-
-def test_a_late_call_of_an_admitted_step_is_still_pushed():
-    async def request():
-        async with session.step():
-            await session.aio.send(int)
-            with session.deadline(0):
-                return await session.aio.call(len, np.ones(1_000_000))
-
-    async def main():
-        late = asyncio.create_task(request())
-        async with session.step():
-            await asyncio.sleep(0)
-        return await late
-
-    with oarlock.Session(1, depth=1) as session:
-        assert asyncio.run(main()).get() == 1_000_000
-
-
-def test_of_a_crowd_of_tasks_that_wait_for_a_step_only_the_next_keeps_the_loop_busy(monkeypatch):
-    looks, nearest_ahead = [], steps.Step._nearest_ahead
-    monkeypatch.setattr(
-        steps.Step, "_nearest_ahead", lambda step, *more: looks.append(step) or nearest_ahead(step, *more)
-    )
-    monkeypatch.setattr(steps, "_RARE_LOOK_S", None, raising=False)
-
-    async def request():
-        async with session.step():
-            await asyncio.Event().wait()
-
-    async def main():
-        holder, *crowd = [asyncio.create_task(request()) for _ in range(50)]
-        async with session.step():
-            await asyncio.sleep(0)
-            looks.clear()
-            while len(looks) < 3:
-                await asyncio.sleep(0.01)
-            assert len(set(looks)) == 1
-        while len(set(looks)) < 2:
-            await asyncio.sleep(0.01)
-        session.close()
-        errors = await asyncio.gather(*crowd, return_exceptions=True)
-        assert {type(each) for each in errors} == {oarlock.SessionClosed} and not holder.done()
-
-    with oarlock.Session(1) as session:
-        asyncio.run(main())
+        assert log.get() == []
 
 
 @pytest.mark.parametrize("by", ["cancel", "a deadline"])
@@ -175,7 +130,7 @@ def test_a_call_that_was_captured_before_the_first_depth_brings_no_change_that_c
 def test_a_step_that_is_open_at_the_first_depth_is_not_half_withdrawn(gate):
     with oarlock.Session(2, on_error=id) as session:
         with session.step():
-            session.on(0).call(oarlock.send, "first", 1).get()
+            session.on(0).call(oarlock.send, "first", 1)
             (stream := session.stream(depth=1)).send(gate.wait)
             last_stage = session.on(1).call(lambda _: oarlock.recv(0), waiting := stream.call(int))
         assert waiting.fetch().cancel()
@@ -186,11 +141,8 @@ def test_a_step_that_is_open_at_the_first_depth_is_not_half_withdrawn(gate):
                 session.on(0).send(oarlock.send, "second", 1)
                 return session.on(1).call(oarlock.recv, 0)
 
-        with pytest.raises(oarlock.CommandError, match="recover"):
-            assert next_step().get(timeout_s=60) == "second"
-        with pytest.raises(oarlock.CommandError, match="withdrawn"):
+        with pytest.raises(CancelledError):
             last_stage.get()
-        session.recover()
         assert next_step().get(timeout_s=60) == "second"
 
 

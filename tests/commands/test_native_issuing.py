@@ -54,25 +54,25 @@ def test_each_condition_of_issue_is_one_that_the_native_code_sees(local):
     assert conditions and not unseen, "most calls would skip these: add each to `special`, or to issuing.c"
 
 
-def test_a_step_that_has_begun_on_a_stream_with_no_depth_is_not_withdrawn(local, waiting, gate):
+def test_a_step_that_waits_for_a_result_on_a_stream_with_no_depth_expires_whole(local, waiting, gate):
     log = warm(local)
     with local.step():
-        local.call(Log.add, log, "first").get()
+        local.call(Log.add, log, "first")
         with local.deadline(0):
             local.call(Log.add, log, waiting)
     with local.deadline(0), pytest.raises(oarlock.Expired):  # Deadlines pass in order, so the step's has.
         local.stream().call(abs, waiting).get()
     gate.open()
-    assert local.call(Log.read, log).gather() == [["warm", "first", 1]] * 4
+    assert local.call(Log.read, log).gather() == [["warm"]] * 4
 
 
 def test_the_rest_of_a_withdrawn_step_does_not_run_on_a_stream_with_no_depth(local, waiting):
     log = warm(local)
     with local.step(), local.deadline(0):
-        with pytest.raises(oarlock.Expired):
-            local.call(Log.add, log, waiting).get()
-        log.get()
+        first = local.call(Log.add, log, waiting)
         local.send(Log.add, log, "rest")
+    with pytest.raises(oarlock.Expired):
+        first.get()
     assert local.call(Log.read, log).gather() == [["warm"]] * 4
 
 

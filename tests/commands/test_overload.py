@@ -230,7 +230,6 @@ def test_an_aio_push_keeps_a_short_deadline(gate):
         assert time.monotonic() - began_s < 0.25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step's rest may be behind them")
 def test_aio_calls_keep_to_the_lines_limit_while_a_step_is_open(gate):
     async def main(session):
         between = asyncio.Event()
@@ -240,11 +239,14 @@ def test_aio_calls_keep_to_the_lines_limit_while_a_step_is_open(gate):
             await session.aio.put(PUSHED)
 
         others = [asyncio.create_task(other()) for _ in range(12)]
+        await session.aio.send(gate.wait)
         async with session.step():
-            await session.aio.send(gate.wait)
+            await session.aio.send(int)
             between.set()
-            _, held_back = await asyncio.wait(others, timeout=30)
-        gate.open()
+            while not session._queue.gate.line.full_at_s > 0:
+                await asyncio.sleep(0.01)
+            held_back = [each for each in others if not each.done()]
+            gate.open()
         await asyncio.gather(*others)
         return held_back
 

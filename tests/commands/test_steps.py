@@ -1,11 +1,12 @@
-"""`step` blocks take turns, and `recover` happens only between steps."""
+"""`step` blocks never interleave, and `recover` happens only between steps."""
 
 import asyncio
 import contextlib
+import gc
 import random
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import pytest
 
@@ -118,8 +119,7 @@ def test_a_step_that_an_error_breaks_off_shifts_nothing(issued):
         with session.step():
             session.on(0).send(stage, "s2")
             answer = session.on(1).call(stage, "r2")
-        assert outcome(answer) == REFUSED
-        assert_recovers(session)
+        assert outcome(answer) == 2
 
 
 def test_a_broken_steps_recv_does_not_wait_for_the_next_step():
@@ -127,7 +127,7 @@ def test_a_broken_steps_recv_does_not_wait_for_the_next_step():
         with pytest.raises(ValueError), session.step():
             waiting = session.on(1).call(stage, "r1").fetch()
             int("no number")
-        assert waiting.exception(10).type_name == "MessageRefused"
+        assert isinstance(waiting.exception(10), CancelledError)
 
 
 def test_a_step_that_raises_before_its_first_command_revokes_nothing():
@@ -139,7 +139,7 @@ def test_a_step_that_raises_before_its_first_command_revokes_nothing():
 
 
 @pytest.mark.parametrize("call", ["lambda: step(1)", "session.recover"])
-def test_ctrl_c_never_hides_a_broken_step(call):
+def test_ctrl_c_never_leaves_half_a_step(call):
     sweep(f"""
         def step(value):
             with session.step():
@@ -151,17 +151,12 @@ def test_ctrl_c_never_hides_a_broken_step(call):
                 with contextlib.suppress(ZeroDivisionError):
                     step(0)
                 interrupted({call})
-                with contextlib.suppress(oarlock.CommandError):
-                    assert step(2).get() == 2
-                session.recover()
-                assert step(3).get() == 3
-                for _ in range(3):
-                    with contextlib.suppress(oarlock.CommandError):
-                        session.sync()
+                assert step(2).get() == 2
+                session.sync()
     """)
 
 
-def test_recover_waits_for_an_open_step():
+def test_recover_neither_waits_for_an_open_step_nor_splits_it():
     def issue():
         with session.step():
             session.on(0).send(stage, "s1")
@@ -174,12 +169,10 @@ def test_recover_waits_for_an_open_step():
         try:
             answer = pool.submit(issue)
             begun.wait()
-            with pytest.raises(TimeoutError, match="step"):
-                session.recover(timeout_s=0.05)
-            recovered = pool.submit(session.recover)
+            session.recover(timeout_s=60)
         finally:
             resume.set()
-        assert (recovered.result(), outcome(answer.result())) == (None, 1)
+        assert outcome(answer.result()) == 1
 
 
 def untagged(session, word):
@@ -197,6 +190,38 @@ def test_recover_between_another_threads_bare_stages_shifts_nothing(first, rest)
         later = untagged(session, "s2" if rest == "r1" else "r2")
         assert outcome(left if rest == "r1" else later) == REFUSED
         assert_recovers(session)
+
+
+def test_threads_that_recover_together_share_one_recovery(gate):
+    with failing_session(2) as session, ThreadPoolExecutor(30) as pool:
+        held = session.call(gate.wait)
+        recoveries = [pool.submit(session.recover) for _ in range(30)]
+        until(lambda: len(session._queue.recovering) == 30)
+        gate.open()
+        assert not any(each.result() for each in recoveries)
+        assert session.call(int).command - held.command < 30
+
+
+@pytest.mark.parametrize("depth", [None, 1])
+def test_a_cancelled_recover_logs_nothing_and_still_takes_effect(gate, caplog, depth):
+    async def run():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(session.aio.recover(), 0.05)
+        if is_closed:
+            with contextlib.suppress(oarlock.SessionClosed):
+                await asyncio.to_thread(session.close, 0)
+        gate.open()
+        await asyncio.sleep(0.1)
+
+    for is_closed in False, True:
+        with contextlib.suppress(oarlock.SessionClosed), oarlock.Session(2, depth=depth) as session:
+            assert outcome(session.on(0).call(stage, "s0!")) == "ValueError"
+            session.send(time.sleep, 60) if is_closed else session.send(gate.wait)
+            asyncio.run(run())
+            if not is_closed:
+                assert InSteps(session).on([0, 1]).call(stage, "b1").get(1) == 1
+        gc.collect()
+    assert not caplog.records
 
 
 def test_callers_that_recover_together_share_one_recovery(gate):
@@ -259,28 +284,21 @@ def test_a_sessions_recover_covers_failed_streams_and_leaves_sound_ones_alone(ga
         assert [outcome(sound.on(1).call(stage, "r1")), outcome(failed.on(1).call(stage, "r2"))] == [1, 2]
 
 
-def test_what_would_wait_for_ever_for_a_step_raises(tmp_path):
-    async def hold(begin):
+def test_nothing_waits_for_another_tasks_open_step(tmp_path):
+    async def hold():
         async with session.step():
-            await begin.wait()
             session.send(int)
             await asyncio.sleep(60)
 
     async def run():
-        holder = asyncio.create_task(hold(begin := asyncio.Event()))
+        holder = asyncio.create_task(hold())
         await asyncio.sleep(0)
-        with pytest.raises(RuntimeError, match="async with"):
-            session.recover()
+        session.recover()
         async with session.aio.exclusive():
             await session.aio.recover()
-        begin.set()
-        await asyncio.sleep(0)
-        with pytest.raises(RuntimeError, match="exclusive"):
-            async with session.stream().step(), session.aio.exclusive():
-                await session.aio.recover()
-        with pytest.raises(RuntimeError, match="aio"), session.exclusive():
-            pass
-        with session.trace(tmp_path / "trace.json"):  # It changes no answer, so it need not wait.
+        with session.exclusive(), session.step():
+            session.send(int)
+        with session.trace(tmp_path / "trace.json"):
             pass
         holder.cancel()
 

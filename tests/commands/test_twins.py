@@ -5,7 +5,7 @@ import pytest
 import oarlock
 from tests.collectives.test_revoked_messages import outcome
 from tests.collectives.test_unseen_errors import fail_on, quiet, see
-from tests.support.steps import InSteps
+from tests.support.steps import InSteps, slow_step
 
 
 def store(state, n, bad_ranks=()):
@@ -63,7 +63,7 @@ def test_requests_that_share_a_tag_get_no_first_value_of_anothers(session):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what a function writes")
 def test_another_streams_write_comes_between_no_stages(session):
     state, other = session.put({"n": 1}), session.stream()
-    with session.step():
+    with slow_step():
         session.on(0).call(lambda state: oarlock.send(state["n"], 1), state).get()
         InSteps(other).call(store, state, 100).get()
         answer = session.on(1).call(lambda state: oarlock.recv(0) + state["n"], state)

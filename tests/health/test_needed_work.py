@@ -16,11 +16,12 @@ from tests.support import sessions as rig
 from tests.support import work
 from tests.support.processes import until
 from tests.support.proxy import proxied_session
+from tests.support.steps import slow_step
 
 
 @pytest.mark.long
 def test_a_rank_that_others_wait_for_may_get_its_command_slowly():
-    with proxied_session(stall_timeout_s=2) as (session, proxy), session.step():
+    with proxied_session(stall_timeout_s=2) as (session, proxy), slow_step():
         rig.works(session)
         size = session.on(0).call(lambda: len(oarlock.recv(2))).fetch()
         proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
@@ -40,9 +41,10 @@ def test_another_ranks_slow_command_hides_no_recv_that_will_never_be_answered():
 
 @pytest.mark.long
 def test_stages_that_are_issued_last_to_first_may_wait_for_a_backlog():
-    with oarlock.Session(4, command_timeout_s=LIMIT_S) as session, session.step():
-        queue_steps(session.on(0), LONG_S)
-        results = [session.on(rank).call(pass_on) for rank in (3, 2, 1, 0)]
+    with oarlock.Session(4, command_timeout_s=LIMIT_S) as session:
+        with session.step():
+            queue_steps(session.on(0), LONG_S)
+            results = [session.on(rank).call(pass_on) for rank in (3, 2, 1, 0)]
         assert results[0].get() == "value"
 
 

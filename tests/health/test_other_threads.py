@@ -311,10 +311,12 @@ def test_the_messages_of_a_thread_that_the_command_waits_for_are_its_own(way, se
             WAYS[way](*((report, 2, LONG_S) if sends else (oarlock.recv, 2)))
         return int(oarlock.group([0, 1]).allreduce(1))
 
-    with three_workers(stall_timeout_s=STALL_S) as session, session.step():
-        if not sends:
-            session.on(2).send(work_and_send, 1, LONG_S)
-        assert session.on([0, 1]).call(step).gather() == [2, 2]
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        with session.step():
+            if not sends:
+                session.on(2).send(work_and_send, 1, LONG_S)
+            answer = session.on([0, 1]).call(step)
+        assert answer.gather() == [2, 2]
 
 
 @pytest.mark.parametrize("command", ["computes", "waits for the receiver"])
@@ -333,10 +335,12 @@ def test_a_thread_that_passes_values_on_answers_to_its_own_peer(command, gate):
         start(forward)
         {"computes": gate.wait, "waits for the receiver": lambda: oarlock.recv(0)}[command]()
 
-    with three_workers(stall_timeout_s=STALL_S) as session, session.step():
-        session.on(2).send(work_and_send, 1, LONG_S)
-        session.on(1).send(run)
-        assert session.on(0).call(receive).get() == ("ready", "done")
+    with three_workers(stall_timeout_s=STALL_S) as session:
+        with session.step():
+            session.on(2).send(work_and_send, 1, LONG_S)
+            session.on(1).send(run)
+            answer = session.on(0).call(receive)
+        assert answer.get() == ("ready", "done")
 
 
 FURTHER_WAITS = {

@@ -10,6 +10,7 @@ import pytest
 import oarlock
 from oarlock._protocol.health import LONG_BACKLOG
 from tests.support.sessions import PROMISE_S, open_session
+from tests.support.steps import slow_step
 
 TRAFFIC = {
     "calls": lambda session, refs: session.on(2).call(int).get(),
@@ -45,7 +46,7 @@ def send_slowly():
 
 @pytest.mark.parametrize("work", ["commands", "fetches", "thread"])
 def test_a_ranks_own_work_among_them_is_progress(work):
-    with oarlock.Session(3, stall_timeout_s=4) as session, session.step():
+    with oarlock.Session(3, stall_timeout_s=4) as session, slow_step():
         own = session.on(0).call(int)
         answer = session.on(1).call(oarlock.recv, 0).fetch()
         if work == "thread":
@@ -66,14 +67,14 @@ def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead):
     def nap(index, _):
         time.sleep(0.5 * (index < 18))
 
-    with oarlock.Session(3, stall_timeout_s=4) as session, session.step():
-        for index in range(ahead + 16):
-            if index == ahead:
-                answer = session.on(1).call(oarlock.recv, 0).fetch()
-            session.on(2).send(nap, index, bytes(size_bytes))
-        session.on(0).send(oarlock.send, "value", 1)
-        assert answer.result() == "value"
-        session.sync()
+    with oarlock.Session(3, stall_timeout_s=4) as session:
+        with session.step():
+            for index in range(ahead + 16):
+                if index == ahead:
+                    answer = session.on(1).call(oarlock.recv, 0).fetch()
+                session.on(2).send(nap, index, bytes(size_bytes))
+            session.on(0).send(oarlock.send, "value", 1)
+        assert answer.result() == "value" and not session.sync()
 
 
 @pytest.mark.long

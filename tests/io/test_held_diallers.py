@@ -28,11 +28,13 @@ def test_a_deadline_counts_only_the_time_in_which_its_thread_looked(monkeypatch)
 
 
 def test_a_worker_whose_connection_is_dropped_in_its_handshake_dials_again():
-    with proxied_session() as (session, proxy), session.step():
+    with proxied_session() as (session, proxy):
         dropped = range(proxy.connections, proxy.connections + 3)
         proxy.filter = lambda piece, _, number: None if number in dropped else piece
-        session.on(0).send(oarlock.send, "hello", 3)
-        assert session.on(3).call(oarlock.recv, 0).get() == "hello"
+        with session.step():
+            session.on(0).send(oarlock.send, "hello", 3)
+            answer = session.on(3).call(oarlock.recv, 0)
+        assert answer.get() == "hello"
         assert proxy.connections > dropped.stop
 
 

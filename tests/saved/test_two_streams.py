@@ -10,6 +10,7 @@ import oarlock
 from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._protocol.commands import CALL
 from tests.support.processes import until
+from tests.support.steps import InSteps
 from tests.support.work import Gate
 
 
@@ -123,8 +124,8 @@ def test_withdrawing_it_costs_the_other_stream_no_send_and_no_message(gate):
         session.sync()
         for stream in (session, saver):
             stream.send(gate.wait)
+        InSteps(session).send(list.append, done, "sent")
         with session.step(), saver.step():
-            session.send(list.append, done, "sent")
             assert saver.save(done).cancel()
         with saver.step():
             assert saver.save(done).cancel()

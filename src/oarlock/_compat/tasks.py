@@ -13,6 +13,10 @@ def calling_task() -> Any:
     return None
 
 
+def task_or_thread() -> object:
+    return calling_task() or threading.current_thread()
+
+
 def calling_job() -> object:
     """The job that a `ThreadPoolExecutor` runs on this thread, or else the thread."""
     thread, pools = threading.current_thread(), sys.modules.get("concurrent.futures.thread")

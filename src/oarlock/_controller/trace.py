@@ -32,6 +32,7 @@ _tracing: weakref.WeakKeyDictionary[SessionCommands, threading.Lock] = weakref.W
 def record(
     session: SessionCommands, members: Sequence[Member], output: Output, path: str | os.PathLike[str]
 ) -> Iterator[None]:
+    session._queue.streams.steps.refuse_exclusive("trace")
     if not (lock := _tracing.setdefault(session, threading.Lock())).acquire(False):
         raise RuntimeError("this session is recording a trace already")
     with contextlib.ExitStack() as stack:

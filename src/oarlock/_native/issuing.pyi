@@ -7,6 +7,18 @@ def issue_call(*arguments: Any) -> int:
     It takes what `Sequencer.issue_call` binds, then a kind, a detail, a payload, ranks, and perhaps a `post`.
     """
 
+def post_all(
+    numbering: object, write: object, first: int, frames: list[Any], limit: int | None, receipt: list[Any]
+) -> int:
+    """Like `Numbering.post`, for all the frames or none. Each has a kind, a detail, a payload and ranks.
+
+    Returns the last number, or minus their cost, or 0 if the next number is not `first`. `receipt` gets an
+    item for each that is posted.
+    """
+
+def end_step(step: object, kind: object, *_: object) -> None:
+    """A method. Calls `end(kind)`, `finish(kind)`, and always `let_go()`: twice, if that raises."""
+
 def end_block(
     kinds: list[object], inside: ContextVar[Any], is_open: object, kind: object, *_: object
 ) -> None:

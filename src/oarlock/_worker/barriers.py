@@ -5,16 +5,14 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 
-from oarlock._collectives.context import this_worker
-from oarlock._collectives.recovery import REVOKE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._io.frames import Frame
-from oarlock._protocol.commands import CALL, PUT, SEND, unwrap
+from oarlock._protocol.commands import CALL, PUT, unwrap
 from oarlock.errors import WorkerStuck
 
 
 def _next_call(frames: list[Frame], receive: Callable[[], list[Frame]], size: int) -> Frame | None:
-    """Definitions, values and fetches move no messages."""
+    """The next that the program made, as an error should name."""
     frames[:0] = reversed(receive())
     for frame in reversed(frames):
         if unwrap(frame[0], frame[3], size)[0] <= CALL and not frame[1] & PUT:
@@ -33,19 +31,13 @@ def wait_for(
 
     A barrier may hold back the very command that would stop a loop. So there no command may take longer than
     `command_timeout_s`, whatever progress it makes. A backlog may, since it has an end.
-
-    The wait may lie between a broken step and its revocation, while the awaited commands wait for a peer that
-    only the revocation frees. So one that precedes any call takes effect meanwhile.
     """
     index, limit_s = health.rank - health.table.node.first, health.spec.command_timeout_s
     awaited = [(stream, last, health.table.done(index, stream)) for stream, last in commands]
-    running, since, held = dict[int, int](), 0.0, None
+    running, since = dict[int, int](), 0.0
     for stream, command, done in awaited:
         while not done.sleep_until(command):
             health.behind(stream)
-            held = held or _next_call(frames, receive, health.size)
-            if held and (held[0], held[3]) == (SEND, REVOKE):
-                this_worker().context(health).p2p.revoke(held[2])
             now = {
                 each: at + 1 for each, last, counters in awaited if (at := counters.values()[index]) < last
             }
@@ -53,7 +45,7 @@ def wait_for(
                 running, since = now, time.monotonic()
             elif is_barrier and time.monotonic() - since > limit_s:
                 others = " and ".join(f"command {number} of stream {each}" for each, number in now.items())
-                first = held[2] if held else health.command + 1
+                first = held[2] if (held := _next_call(frames, receive, health.size)) else health.command + 1
                 health.fail(
                     f"could not start command {first} of stream {health.stream} for "
                     f"command_timeout_s={limit_s:g}, because {others} did not end. An exclusive() block lies "

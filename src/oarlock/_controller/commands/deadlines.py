@@ -9,7 +9,7 @@ from contextvars import ContextVar
 
 from oarlock._controller.commands.exclusive_and_busy import Block
 
-_inside: ContextVar[tuple[Deadline, ...]] = ContextVar("oarlock_deadlines", default=())
+deadlines: ContextVar[tuple[Deadline, ...]] = ContextVar("oarlock_deadlines", default=())
 
 
 class Deadline(Block):
@@ -32,13 +32,13 @@ class Deadline(Block):
 
 def _enter(block: Block) -> None:
     assert isinstance(block, Deadline)
-    _inside.set((*[each for each in _inside.get() if each.is_open()], block))
+    deadlines.set((*[each for each in deadlines.get() if each.is_open()], block))
 
 
 def callers_timeout_s(*scopes: object) -> float:
     """The shortest of the caller's open blocks."""
     timeout_s = math.inf
-    for each in _inside.get():
+    for each in deadlines.get():
         if each.timeout_s < timeout_s and each.scope in scopes and each.is_open():
             timeout_s = each.timeout_s
     return timeout_s

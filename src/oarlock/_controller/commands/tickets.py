@@ -4,9 +4,7 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Callable
 from contextvars import ContextVar
-from typing import Any
 
 from oarlock._compat.tasks import calling_task
 
@@ -21,8 +19,8 @@ class MustJoinLine(Exception):
     """A call was not issued, because its stream has a line that it cannot be sure to pass."""
 
 
-class MidStep(Exception):
-    """A bare call was not issued, because it would have come between a step's calls."""
+class MustPush(Exception):
+    """A call whose arguments were left behind cannot be withdrawn after all."""
 
 
 class TooLate(Exception):
@@ -36,8 +34,6 @@ class Ticket:
     has_waited = False
     """For anything but its thread."""
     expiry_s = math.inf
-    let_pass: Callable[[Any], object] = bool
-    """Makes the calls of those steps that wait behind it."""
 
     def __init__(self) -> None:
         self.task, self.called_s = calling_task(), time.monotonic()

@@ -6,18 +6,26 @@ import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError
 from functools import partial
-from typing import Any, NamedTuple, TypeAlias
+from typing import NamedTuple, Protocol
 
-from oarlock._controller.commands.admission import WAITS
-from oarlock._controller.commands.lines import Entry, Reason
+from oarlock._controller.commands.admission import WAITS, Admission
+from oarlock._controller.commands.lines import Entry, Line, Reason
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, Ref
-from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.results import Request, Results
 from oarlock._controller.commands.window import Look
 
-Gate: TypeAlias = Any
-"""That of gate.py, which imports this module."""
 CANCELLED = Reason(CancelledError, "a command was cancelled while it waited, so it ran on no worker")
+
+
+class Gate(Protocol):
+    """That of its stream, as a fetch sees it."""
+
+    line: Line
+    results: Results
+    admission: Admission
+
+    def cancel(self, entry: Entry) -> None: ...
 
 
 class Fetching(Entry):
@@ -61,6 +69,12 @@ class Fetching(Entry):
             self._gate.cancel(self._source)
         return self.is_cancelled()
 
+    def refuse_to_wait(self) -> None:
+        """Nothing that its caller does holds it up."""
+
+    def note_left(self) -> None:
+        self._has_left = True
+
     def is_wanted(self) -> bool:
         return not self._has_left
 
@@ -83,16 +97,21 @@ class Unasked(NamedTuple):
     def ask(
         self,
         request: Request,
+        rank: int | None,
         issue: Callable[[Ranks], int],
         ranks: Ranks,
         expiry_s: float,
         look: Look | None,
     ) -> int:
         """Returns the fetch's number, or 0 if it waits."""
-        request.in_line = entry = Fetching(*self, request)
-        entry.issue = partial(issue, ranks) if request.needs else lambda: issue(self.ref.involved)
+        entry = self.entry_for(request, issue, ranks)
         number = self.gate.admission.submit(entry, None, expiry_s, look, is_patient=False)
         return 0 if number is WAITS else int(number)
+
+    def entry_for(self, request: Request, issue: Callable[[Ranks], int], ranks: Ranks) -> Fetching:
+        request.in_line = entry = Fetching(*self, request)
+        entry.issue = partial(issue, ranks) if request.needs else lambda: issue(self.ref.involved)
+        return entry
 
     def leave(self) -> None:
         """It is in no line."""
