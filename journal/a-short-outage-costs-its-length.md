@@ -40,3 +40,21 @@ The last heartbeat may be 0.25 s old when an outage begins, so a retransmission 
 
 All four were busy. A link that carries grants always has something unacknowledged, so its stall is dated early by up to a look's gap, and an appointment can fall inside the outage. We think that was the cause, but a trace of 239 stalls caught no ending.
 It showed 233 first appointments within 50 ms of their time. The last step doubles the window. It delays the verdict on a silent host or controller by 0.25 s. Leases, and the bound of 9 s, are as they were.
+
+## Results
+
+Nine sessions at a time, on three hosts with TLS, for each of the six pairs of machines. "One way" loses packets, or the route, in one direction.
+
+| 4.5 s of | Kernel | Ended | Longest wait for a step, in each trial |
+|---|---|---|---|
+| Lost packets, both ways or one | As an old one | 0 of 108 | 4.87 to 5.31 s, and once 6.18 |
+| Lost packets, both ways or one | 7.3 | 0 of 108 | 4.81 to 5.41 s |
+| No route, both ways or one | As an old one | 0 of 108 | 4.53 to 4.94 s |
+
+We did not find the cause of the 6.18 s. An outage of 2 s cost 3.0 s, and one of 5.5 s ended every session, as it should. No real old kernel was run, and neither was a link with a long round trip.
+The cost to `serve` was not measured. A look is one `getsockopt` for each link, on a thread that was waking anyway, but for four more wake-ups a second in a relay and about as many on a controller's heartbeat thread.
+
+## Still open: a lost carrier
+
+With a host's port down for 4.5 s, 4 sessions of 30 ended, all in one trial of five. None of 30 did at 3.6 to 4.1 s. We suspect ARP: Linux forgets its neighbours with the carrier, and asks again only once a second.
+With `net.ipv4.conf.all.arp_evict_nocarrier=0`, none of 36 ended, but six trials prove little. We know of no way to hurry ARP without privileges.
