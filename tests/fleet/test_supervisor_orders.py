@@ -182,3 +182,25 @@ def test_an_update_takes_three_rounds_at_most_and_half_of_the_replicas_stay_open
         assert all(run.try_to("begin") and run.try_to("succeed") for _, run, _ in starts)
         rollout.collect()
     assert roster.latest is rollout.update and waves[0] == 1 and len(waves) <= 3 and sum(waves) == count
+
+
+@pytest.mark.parametrize("count", [2, 3, 8])
+def test_one_long_request_holds_up_only_its_own_replica_which_is_replaced_in_the_end(count):
+    for index in range(count):
+        roster = Roster(count, 0)
+        roster.standbys = [Replica(StandIn(str(host), 0), None, 0, 0) for host in range(count)]
+        roster.review()
+        held, rollout = roster.serving[index], Rollout(roster, Update(id), 60, 300)
+        brief = [Gate() for _ in range(count)]
+        for each, gate in zip(roster.serving, brief, strict=True):
+            each.blocks.add(Gate() if each is held else gate)
+        for now in range(100):
+            rollout.collect()
+            roster.review()
+            for _, run, _ in [] if rollout.is_over else rollout.advance(now, may_finish=True):
+                assert run.try_to("begin") and run.try_to("succeed")
+            while not now and brief:
+                brief.pop().end(None)
+            assert len(roster.open) >= (count // 2 if now < 6 else count - 1)
+            assert now < 6 or (roster.shown is rollout.update and (held in roster.serving or now > 60))
+        assert roster.latest is rollout.update and "held an update up" in str(held.ejection)
