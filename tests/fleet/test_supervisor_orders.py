@@ -99,6 +99,10 @@ class World:
         if replicas := self.roster.serving + self.roster.standbys:
             self.rng.choice(replicas).eject("it is bad")
 
+    def refuse_second(self):
+        if self.roster.wants_second:
+            self.roster.wants_second, self.roster.second_error = None, MemoryError()
+
     def drain(self):
         self.any_session()._placement.is_draining = True
 
@@ -128,7 +132,9 @@ class World:
             for start in rollout.advance(self.now, may_finish=may_finish, has_waiters=self.has_waiters):
                 self.begin(*start)
                 self.running.append(start)
+            self.tally["wanted a second"] += bool(self.roster.wants_second)
         if rollout and rollout.is_over:
+            assert not self.roster.wants_second
             is_loss = isinstance(rollout.error, OSError) and not isinstance(rollout.error, TimeoutError)
             assert not (is_loss and self.is_proven and self.kills < 3)
             self.tally["outlived a loss"] += any(each.ending for each in self.touched) and not rollout.error
@@ -145,7 +151,7 @@ class World:
 
     def run(self):
         progress = [self.begin_set_up, self.end_set_up, self.leave, self.end_run]
-        trouble = [self.fail_update, self.fail_run, self.kill, self.eject]
+        trouble = [self.fail_update, self.fail_run, self.kill, self.eject, self.refuse_second]
         trouble += [self.drain, self.silence, self.resize, self.replace]
         for event in self.rng.choices(
             [*progress, self.end_run, self.enter, self.update] * 6 + trouble, k=200
@@ -167,7 +173,7 @@ def test_no_order_of_events_serves_old_or_half_changed_weights_or_leaves_a_repli
         print("seed", seed)
         World(seed, tally).run()
     assert min(tally[each] for each in ("blocks", "failed", "succeeded")) > 100
-    assert tally["outlived a loss"] > 10
+    assert min(tally["outlived a loss"], tally["wanted a second"]) > 10
 
 
 @pytest.mark.parametrize("count", [2, 3, 4, 7, 32, 200])

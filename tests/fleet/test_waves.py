@@ -102,7 +102,7 @@ BAD_PREPARATIONS = {
     "it is a coroutine": (fail_in_a_task, "ZeroDivisionError"),
     "it would change the session": (lambda model: model.session.exclusive().__enter__(), "exclusive"),
     "there is too little memory": (
-        lambda model: (model.session.send(use_up_memory), model.session.put(np.ones(96 << 20, "u1"))),
+        lambda model: (model.session.call(use_up_memory).get(), model.session.put(np.ones(96 << 20, "u1"))),
         "(?i)memory",
     ),
 }

@@ -10,7 +10,9 @@ from oarlock._native import LATENCY_BOUNDS_S
 from oarlock._protocol.commands import MAX_STREAMS
 
 BUCKETS = len(LATENCY_BOUNDS_S) + 1
-Switch = Literal["ended", "silent", "slow", "draining", "replaced", "failed_update", "crowded", "ejected"]
+Switch = Literal[
+    "ended", "silent", "slow", "draining", "replaced", "failed_update", "crowded", "ejected", "updated"
+]
 Withdrawal = Literal["expired", "cancelled"]
 Loss = Literal["HostLost", "StoreLost"]
 

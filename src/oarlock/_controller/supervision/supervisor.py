@@ -157,7 +157,7 @@ class Supervisor(Generic[_T]):
             len(serving),
             now,
             open=len({*roster.router.replicas}.intersection(serving)),
-            standbys_wanted=roster._standbys_wanted,
+            standbys_wanted=roster._standbys_wanted + roster.wants_shadows * roster.replicas_wanted,
             standbys=len(standbys),
             waiting=sum(bool(each.gate and each.is_waiting) for each in scheduler.waiters),
             blocked_s=scheduler.updater.blocked_s(now),
