@@ -40,4 +40,13 @@ With one replica and a request of 50 s, an update kept every other request out f
 While that is set up, the update still takes the first replica if it finds it idle. If it is refused, the update lets the blocks that were in its way end, and then waits as 0.8.0 did. Failing at once would have left a model
 that fills its hosts, and always has requests open, with no way to be updated.
 
-**Tests.** `tests/fleet/test_long_requests.py` and `tests/fleet/test_waves.py`. `tests/fleet/test_supervisor_orders.py` runs the roster and the rollout through 2,000 seeded histories.
+## Between steps
+
+Such an update is the same rollout, except that it does not wait for blocks. On each session it keeps new steps out, waits for the open ones, and then opens the block that `exclusive` uses. Ordering the steps only as they are issued
+would not do, since a step reads `state.weights` on the controller, and may do so twice.
+
+- **Calls outside any step are kept out too,** as are threads of `fn`'s that lack its context. Letting in threads that never had a `use` block would let in an engine that batches requests.
+- **If `fn` fails, the block stays open until the session has ended,** so no step runs on half of it.
+- **Open blocks on the first replica see the new weights while the others still serve the old.** To prevent that, every replica would have to stop at once. A record of the version would have to be made inside that block.
+
+**Tests.** `tests/fleet/test_updates_between_steps.py`, `tests/fleet/test_long_requests.py` and `tests/fleet/test_waves.py`. `tests/fleet/test_supervisor_orders.py` runs the roster and the rollout through 2,000 seeded histories.

@@ -5,10 +5,12 @@ from __future__ import annotations
 import asyncio
 import inspect
 import time
+from collections.abc import Collection
 from contextvars import ContextVar, copy_context
 from typing import Any
 
-from oarlock._controller.commands.exclusive_and_busy import Change
+from oarlock._controller.commands.batch import Batch
+from oarlock._controller.commands.exclusive_and_busy import Block, Change
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import has_been_inside
 from oarlock._controller.supervision.kept_updates import Update, copied
@@ -20,7 +22,7 @@ from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import split_key
 from oarlock.errors import CommandError
 
-_SILENT_POLL_S = 0.05
+_SILENT_POLL_S, _LOOK_S = 0.05, 0.001
 _CAUGHT = "An update fails if any of its commands does. Catch an expected error inside its command."
 applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
 """The update whose function the caller is in."""
@@ -41,14 +43,37 @@ def prepare(run: Run, update: Update, replica: Replica[Any]) -> None:
 
 
 def carry_out(run: Run, update: Update, replica: Replica[Any]) -> None:
-    """On a session that takes no requests."""
+    """On a session that takes no new requests."""
     session = replica.session
     args, run.args = run.args or copied(update.args), ()
     replica.blocks.note_update(session._streams.exclusive)
-    if _await_earlier_commands(run, session) and run.try_to("begin"):
-        with replica.pinned(session._generation, update):
-            _apply(update, session, replica.value, args)
-        run.try_to("succeed")
+    block = Block()
+    try:
+        is_ready = not update.is_between_steps or _keep_requests_out(run, session, block)
+        if is_ready and _await_earlier_commands(run, session) and run.try_to("begin"):
+            with replica.pinned(session._generation, update):
+                _apply(update, session, replica.value, args)
+            run.try_to("succeed")
+    finally:
+        if run.has_succeeded or not run.has_begun:  # Otherwise they stay out until the session has ended.
+            block.__exit__(None, None, None)
+
+
+def _keep_requests_out(run: Run, session: Session, block: Block) -> bool:
+    """First their new steps, and then all calls, until `block` or the run is closed before `fn` begins."""
+    streams, check = session._streams, session._generation.check
+    streams.steps.keep_out(
+        lambda: block.is_open() and (run.has_begun or not run.is_closed) and not session.ending
+    )
+    if not _await_earlier_commands(run, session, streams.steps.batches.copy()):
+        return False
+    while not (
+        streams.steps.is_clear() and streams.exclusive.enter(block, time.monotonic() + _LOOK_S, check)
+    ):
+        if run.is_closed:
+            return False
+        time.sleep(_LOOK_S)
+    return True
 
 
 def _prepare(update: Update, session: Session, value: object, pinned: Pinned) -> tuple[object]:
@@ -116,11 +141,13 @@ def _apply(update: Update, session: Session, value: object, args: tuple[object, 
     failures.is_anothers = None
 
 
-def _await_earlier_commands(run: Run, session: Session) -> bool:
-    """Returns False as soon as the run is closed."""
+def _await_earlier_commands(run: Run, session: Session, steps: Collection[Batch] = ()) -> bool:
+    """Those of `steps` too, which are still open. Returns False as soon as the run is closed."""
 
     def drain() -> None:
         try:
+            while any(each.is_held for each in steps) and not session.ending:
+                time.sleep(_LOOK_S)
             session._streams.fetches.drain(session._streams.sequencers())
         except BaseException as error:
             errors.append(error)

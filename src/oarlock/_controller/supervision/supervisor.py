@@ -214,7 +214,7 @@ class Supervisor(Generic[_T]):
         key: str | None = None,
         version: str | int | None = None,
         prepare: Callable[..., object] | None = None,
-        between: Literal["requests"] = "requests",
+        between: Literal["requests", "steps"] = "requests",
     ) -> None:
         """Runs `fn(state, *args)` on each session between its `use` blocks, and on later ones after `set_up`.
 
@@ -224,6 +224,9 @@ class Supervisor(Generic[_T]):
 
         `prepare(state, *args)` runs first, on all sessions while they serve, and `fn(state, prepared)` gets
         its result. It must change nothing that requests use, so its failure costs no session.
+
+        With `between="steps"`, `fn` waits only for the open `step` blocks, and requests go on afterwards with
+        the new version. So it must keep their state.
 
         If `fn` or any of its commands fails, this raises, and each session on which it has begun is replaced
         by one without it. So they are if the call is interrupted before it has succeeded. Once `fn` has
@@ -241,7 +244,7 @@ class Supervisor(Generic[_T]):
         key: str | None = None,
         version: str | int | None = None,
         prepare: Callable[..., object] | None = None,
-        between: Literal["requests"] = "requests",
+        between: Literal["requests", "steps"] = "requests",
     ) -> None:
         """`update`, which blocks the loop only to copy `args`. `fn` runs on the supervisor's threads."""
         await self._wait_async(self._update_call(fn, args, key, version, prepare, between))
