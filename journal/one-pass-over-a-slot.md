@@ -33,3 +33,18 @@ We first turned it on everywhere, which was wrong. On one host, with 256 KiB rew
 | 8 | 13.4 | 12.9 | 10.1 | 11.6 |
 
 So it runs only from four pieces up, and only where checksums cannot use AVX-512. We had no Intel processor to try.
+
+## With AVX-512 after all
+
+The CRC instruction was what lost there: it takes 8 bytes at a time, against 64 for the fold that two passes use. So each source now keeps one 64-byte lane of a carry-less fold, and the loop takes
+256 bytes of each source in turn. One command took the variants in turn on a busy Zen 4, with rewritten inputs. Cells are the change in a whole sum, and that one step in µs.
+
+| Hosts × cores, workers, KiB | One pass | Asking 1 KiB ahead, and not 512 B | 2 KiB | 1 KiB, into L2 only |
+|---|---|---|---|---|
+| 2 × 2, 16, 8 | −2%; 3.6 to 2.4 | −2% | 0% | −2% |
+| 2 × 2, 16, 64 | −5%; 23 to 14 | −4% | −6% | −5% |
+| 2 × 2, 16, 256 | −8%; 70 to 48 | −7% | −6% | −4% |
+| 2 × 4, 8, 128 | −4%; 17 to 11 | −2% | −4% | −3% |
+| 1 × 8, 8, 256 | −7%; 28 to 19 | −6% | −5% | −11% |
+
+It is on from four pieces up, on every processor with AVX2.

@@ -72,3 +72,17 @@ and each figure is the median of 22 to 25 turns. The links carried 60 to 90 MB/s
 It is used only where a real network lies between hosts. On loopback it made no difference even to the benchmark's
 integers (160 µs against 161 for 256 KiB). One core packs and unpacks as fast as a link of 600 MB/s carries the bytes
 saved, and up to eight share the work. So by arithmetic it stops paying at about 40 Gbit/s. We had no such link.
+
+## With AVX-512
+
+The compiler left the lower halves to a loop over their mask, which real activations pay for and the benchmark's integers never enter. A version in intrinsics compresses them in one instruction, and moves eight at a time
+with `pext` and `pdep`. The bytes are the same, so hosts may differ. µs for 16,384 sums on a Zen 4, to pack and to unpack:
+
+| Sums of eight | Before | After |
+|---|---|---|
+| Small integers, as in the benchmark | 4.1, 2.3 | 3.5, 1.3 |
+| Normal bfloat16 | 9.0, 6.8 | 6.2, 3.2 |
+| Normal float16 | 19.6, 10.6 | 8.4, 4.2 |
+| Random bits | 31.7, 20.5 | 17.5, 5.8 |
+
+So it does nothing for `serve` (0.5%), and is there for models.

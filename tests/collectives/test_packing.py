@@ -1,5 +1,11 @@
 """Packing gives back the very same bits, and a sum that travels packed is as exact as any other."""
 
+import hashlib
+import os
+import subprocess
+import sys
+from pathlib import Path
+
 import ml_dtypes
 import numpy as np
 import pytest
@@ -75,3 +81,26 @@ def test_packed_sums_match_the_reference_bit_for_bit(layout):
     with rig.open_session(sum(layout), layout) as session:
         session.call(plan_as_for_a_network).get()
         assert wrong_cases(session, [*cases, ("sum", BFLOAT16, (7_000_001,))]) == []
+
+
+def digest_of_packed_bytes():
+    random, state = np.random.default_rng(0), hashlib.sha256()
+    inputs = [partial_sums(1001, 2.0**exponent) for exponent in range(-140, 124, 3)]
+    inputs += [random.integers(0, 1 << bits, 1001, "u4") << np.uint32(32 - bits) for bits in range(1, 33)]
+    inputs += [random.integers(-(1 << bits), 1 << bits, 1001).astype("f4") for bits in range(30)]
+    for numbers in inputs:
+        size = numbers.nbytes
+        scratch = np.concatenate([numbers.view("u1"), np.zeros(packed_room(size), "u1")])
+        step = packing_step((SCRATCH, 0, size), (SCRATCH, size, len(scratch)), False)
+        run_steps((step,), b"", bytearray(), scratch, 0, 0, lambda *_: None)
+        back, packed_bytes = there_and_back(numbers)
+        assert back == numbers.tobytes()
+        state.update(scratch[size:][:packed_bytes])
+    return state.hexdigest()
+
+
+def test_hosts_with_and_without_avx_512_pack_alike():
+    code = f"from {__name__} import digest_of_packed_bytes as digest; print(digest())"
+    environment, root = os.environ | {"OARLOCK_CRC_BITS": "256"}, Path(__file__).parents[2]
+    narrow = subprocess.check_output([sys.executable, "-c", code], env=environment, cwd=root, text=True)
+    assert narrow.strip() == digest_of_packed_bytes()
