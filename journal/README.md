@@ -87,6 +87,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Slots that belong to the worker, not the group](collectives-berths.md) | A worker's groups draw their slots from one pool. |
 | [One hop or two between hosts, and over how many streams](crossing.md) | The first routes between hosts. The next entry replaced their rules. |
 | [How a sum crosses between hosts](between-hosts.md) | Routes chosen beside bare sockets on real links. [A later entry](waiting-for-a-network.md) replaced its rule for spinning. |
+| [Lending pages to a socket](lending-pages-to-a-socket.md) | A sum's frames leave by `sendfile`, and the peer's next collective frees them. |
 | [Packing partial sums without loss](packing-partial-sums.md) | The float32 partial sums of 16-bit floats cross a link in fewer bytes. |
 | [One frame for each pair of hosts, and finer stripes](one-frame-for-each-pair-of-hosts.md) | A host's leaders divide the other hosts among them, and a link's delay chooses one hop or two. |
 | [Unequal parts use a plan that is cut to fit](plans-cut-to-fit-unequal-parts.md) | `alltoallv` and its like reuse a plan for equal parts. |
@@ -103,6 +104,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Leaving a core that a foreign thread holds](leaving-a-taken-core.md) | A worker moves when another program keeps its home busy. |
 | [Under a busy hypervisor, workers keep their cores](steal-time.md) | Workers spin between commands while the host loses time to its hypervisor. |
 | [Sleeps that cause more sleeps](sleeps-that-cause-more-sleeps.md) | Under steal time, a collective spins for longer than a wake-up takes. |
+| [Keeping a core between steps](keeping-a-core-between-steps.md) | Workers spin for 50 ms after a collective, unless somebody wants the core. Stalls came from the hypervisor. |
 | [Waiting for a network](waiting-for-a-network.md) | Why sums on real links were behind bare sockets, and how long to spin for one. |
 | [Waiting under a CPU quota](waiting-under-a-quota.md) | Spinning is rationed where a container pays for it. |
 

@@ -15,7 +15,7 @@ def spins(load, cores, streams, is_eager):
     stream = SimpleNamespace(ring=ring, read_into=None)
     table = SimpleNamespace(node=SimpleNamespace(count=8), head={CORES: cores})
     table.row = lambda *_: SimpleNamespace(words={STREAMS: streams})
-    health = SimpleNamespace(rank=0, table=table, spec=SimpleNamespace(direct=False))
+    health = SimpleNamespace(rank=0, size=8, table=table, spec=SimpleNamespace(direct=False))
     RingSource(health, SimpleNamespace(command_ring=lambda: stream, load=[load])).wait(is_eager)
     return spins_ns
 

@@ -16,6 +16,12 @@ def stretch_slice(times: int, /) -> None:
 def relax(since_ns: int, /) -> bool:
     """Yields the processor once, unless a wait that began at `since_ns` should now sleep instead."""
 
+def may_linger(streams: int, /) -> bool:
+    """Whether this thread should go on spinning for its next command, with so many streams in each worker.
+
+    Only soon after a collective, and on a core that nobody else wants. Ask again after each `SPIN_NS`.
+    """
+
 def set_home(first: int, place: int, workers: int, allowance: memoryview, /) -> None:
     """This thread is the `place`-th of `workers` on its machine.
 

@@ -2,7 +2,8 @@
 
 A reader that has just had commands *polls*: it sleeps for a set time and looks again, so that a writer need
 not wake it for each. Its first polls may be so short that its core never idles deeply. If nothing has come
-after a full one, it sleeps until it is woken.
+after a full one, it sleeps until it is woken. But between steps it *lingers*: it spins, as long as nobody
+else wants its core.
 """
 
 from __future__ import annotations
@@ -14,7 +15,7 @@ from oarlock._health.stream_health import StreamHealth
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.ring import RingStream
-from oarlock._native import SPIN_NS, Ring, slice_ns
+from oarlock._native import SPIN_NS, Ring, may_linger, slice_ns
 from oarlock._protocol.timing import PING_S
 from oarlock._queues.memory import Load, QueueMemory
 
@@ -65,9 +66,13 @@ class RingSource(ChannelSource):
         self._wait, self._load, self._is_relayed = stream.ring.wait, memory.load, not health.spec.direct
         self._process_words = health.table.row(health.rank, 0).words
         self._head, self._workers = health.table.head, health.table.node.count
+        self._has_peers = health.size > 1
 
     def wait(self, is_eager: bool) -> None:
         wait, is_crowded = self._wait, (load := self._load[0]) == _CROWDED
+        while self._has_peers and may_linger(self._streams()):
+            if wait(False, SPIN_NS, 0, 0):
+                return
         spin_ns = SPIN_NS if is_eager else 0
         if is_eager and self._is_relayed:
             # The next command is far off. But with a core each, a host is crowded by its own collectives.

@@ -42,6 +42,10 @@ enum {
     FREE_SPIN_NS = 20000,
     QUOTA_PERIOD_NS = 100000000,
     STOLEN_SPIN_NS = 100000000,
+    LINGER_NS = 50000000, /* Long enough to keep a core from one step of a model to the next. */
+    WANTED_AFTER_NS = 6000000,
+    WANTED_AGAIN_WITHIN_S = 10,
+    LONGEST_REST_S = 1024,
 };
 
 int64_t slice_ns = SLICE_NS;
@@ -67,6 +71,12 @@ static _Thread_local struct {
     int64_t counted_at_ns, sought_home_at_ns, moved_at_ns, avoided_ns, home_avoided_until_ns, charged_at_ns;
 } core;
 
+/* What decides whether this thread keeps its core between commands. */
+static _Thread_local struct {
+    size_t most_allowed;
+    int64_t collective_ns, looked_ns, given_ns, wanted_ns, rest_s, rests_until_ns;
+} lingering;
+
 int64_t now_ns(void) {
     struct timespec now;
     clock_gettime(CLOCK_BOOTTIME, &now);
@@ -79,15 +89,15 @@ static struct timespec *as_timespec(struct timespec *to, int64_t ns) {
 
 /* Since Linux 6.12 a thread that asks for short turns runs sooner after it wakes. Its share stays the same.
  */
-static void ask_for_short_turns(void) {
+static bool ask_for_short_turns(void) {
     struct {
         uint32_t size, policy;
         uint64_t flags, priorities, turn_ns, deadline_ns, period_ns;
     } settings;
     if (syscall(SYS_sched_getattr, 0, &settings, sizeof settings, 0) || settings.policy != SCHED_OTHER)
-        return;
+        return false;
     settings.turn_ns = 100000;
-    syscall(SYS_sched_setattr, 0, &settings, 0);
+    return syscall(SYS_sched_setattr, 0, &settings, 0), true;
 }
 
 /* With no end given, it lasts about as long again as it has so far. It then ends at a multiple of that time,
@@ -99,7 +109,7 @@ static void set_contended(int64_t now, int64_t until_ns) {
     until_ns = until_ns ?: (now / period_ns + 1) * period_ns;
     core.lost_at_ns = core.contended_until_ns = until_ns;
     core.lost_ns = CONTENDED_AFTER_NS - STILL_CONTENDED_AFTER_NS;
-    if (!core.has_short_turns) core.has_short_turns = true, ask_for_short_turns();
+    if (!core.has_short_turns) core.has_short_turns = ask_for_short_turns();
 }
 
 /* Workers get consecutive cores, or consecutive workers one core. _collectives/topology.py relies on that.
@@ -137,6 +147,7 @@ static void go_home(int64_t now) {
 
 size_t begin_collective(int64_t now, int64_t computed_ns) {
     if (now > core.counted_at_ns + RECOUNT_NS) find_home(&(cpu_set_t){0}, now);
+    lingering.collective_ns = now, lingering.most_allowed = MAX(lingering.most_allowed, core.allowed_count);
     core.stays = computed_ns > LONG_COMPUTE_NS && core.allowed_count < core.workers;
     size_t cores = allowance ? MIN(core.allowed_count, (size_t)allowance->cores) : 0;
     return cores && cores < core.workers ? cores : MAX_MEMBERS;
@@ -164,6 +175,7 @@ static void yield(int64_t start_ns) {
     sched_yield();
     int64_t end_ns = core.yielded_at_ns = now_ns(), took_ns = end_ns - start_ns;
     core.shared = took_ns > SWITCH_NS ? core.shared + 1 : 0;
+    if (core.shared) lingering.given_ns += MIN(took_ns, 4000000);
     if (took_ns < LONG_YIELD_NS) {
         if (core.shared >= SHARED_YIELDS) go_home(end_ns);
         return;
@@ -356,6 +368,35 @@ static PyObject *py_relax(PyObject *module, ARGUMENTS) {
     Py_RETURN_TRUE;
 }
 
+/* A spinning thread looks busy, so the agent would divide the cores on its account. It therefore stops once
+   they have been divided, and when others have wanted over a quarter of its core. It rests for longer each
+   time. journal/keeping-a-core-between-steps.md has the measurements. */
+static bool is_left_alone(int64_t now) {
+    int64_t gap_ns = now - lingering.looked_ns, given_ns = lingering.given_ns;
+    bool has_spun = lingering.looked_ns > lingering.collective_ns;
+    lingering.looked_ns = now, lingering.given_ns = 0;
+    if (has_spun) lingering.wanted_ns = MAX(0, lingering.wanted_ns + given_ns - gap_ns / 4);
+    if (lingering.wanted_ns < WANTED_AFTER_NS && core.allowed_count == lingering.most_allowed)
+        return now > lingering.rests_until_ns;
+    if (now > lingering.rests_until_ns + WANTED_AGAIN_WITHIN_S * 1000000000LL) lingering.rest_s = 1;
+    else if (now > lingering.rests_until_ns) lingering.rest_s = MIN(4 * lingering.rest_s, LONGEST_REST_S);
+    lingering.wanted_ns = 0, lingering.rests_until_ns = now + lingering.rest_s * 1000000000;
+    return false;
+}
+
+static PyObject *py_may_linger(PyObject *module, ARGUMENTS) {
+    uint64_t streams;
+    PARSE("n", &streams);
+    int64_t now = now_ns();
+    if (never_spin || !allowance || allowance->spin_price || now > lingering.collective_ns + LINGER_NS)
+        Py_RETURN_FALSE;
+    /* A quota must have a core to spare, or the relay's work would stop the whole container. */
+    size_t cores = MIN(core.allowed_count, (size_t)allowance->cores);
+    cores -= cores < core.allowed_count && cores;
+    return PyBool_FromLong(streams * core.workers <= cores && is_left_alone(now) &&
+                           now > core.contended_until_ns);
+}
+
 static PyObject *py_set_home(PyObject *module, ARGUMENTS) {
     Buffer words = {0};
     PARSE("nnnr", &core.first, &core.place, &core.workers, &words);
@@ -364,8 +405,8 @@ static PyObject *py_set_home(PyObject *module, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef functions[] = {
-    EXPORT(set_home), EXPORT(slice_ns), EXPORT(stretch_slice), EXPORT(relax), {NULL}};
+static PyMethodDef functions[] = {EXPORT(set_home), EXPORT(slice_ns),   EXPORT(stretch_slice),
+                                  EXPORT(relax),    EXPORT(may_linger), {NULL}};
 ON_IMPORT(module) {
     never_spin = !strcmp(getenv("OARLOCK_WAIT") ?: "", "sleep");
     return PyModule_AddFunctions(module, functions) || ADD_NUMBER(module, SPIN_NS) ||

@@ -1,0 +1,47 @@
+# Keeping a core between steps
+
+## The problem
+
+Workers slept between steps. A trace showed the relay's wake-up putting two on one core, so that the last began 200 to 400 µs after the first, and its first sums were slow too.
+An earlier trial of spinning gained up to a fifth, but had p99s of 26, 27, 166 and 1,083 ms, and nobody knew why.
+
+## The stalls come from the hypervisor
+
+One session took the variants in random order, 15 steps of `serve` at a time, on the same inputs, and we read each turn's steal time. This was a Zen 4 virtual machine on a busy host, with 8 workers on 2 hosts of 4 cores.
+A cell is the median over turns of a turn's slowest step, the worst of them, in ms, and then the count of turns.
+
+| Share of the cores' time stolen | Under 1% | To 6% | To 19% | More |
+|---|---|---|---|---|
+| Sleeping | 18, 18 (2) | 37, 40 (4) | 48, 113 (11) | 303, 333 (2) |
+| Going home on waking | 21, 24 (7) | 23, 23 (1) | 66, 253 (9) | 250, 328 (2) |
+| Pinned while asleep | 20, 21 (3) | 24, 31 (3) | 67, 157 (13) | |
+| Spinning | 16, 19 (3) | 22, 76 (11) | 60, 198 (5) | |
+
+So sleepers stall too, and nobody stalls without steal. A sum needs every core to be running at once: if each is away a fifth of the time, independently, 16 are all there 3% of it. Steps then come faster than they end, and the wait is their backlog.
+We had guessed that spinners starved the relay. In fact they lost half as much time as sleepers, who must queue for a physical core at each wake-up. In a worse minute the slowest steps took 579 ms asleep, and 413 and 1,579 spinning.
+
+## The options
+
+The same method, on a quiet Zen 3 machine with TLS and rewritten inputs. The first figure is the median change in a step's wait.
+
+| 16 workers on 2 hosts of 8 cores, 210 steps each | Change | p50, ms | p99 | Steps a second | Cores |
+|---|---|---|---|---|---|
+| Sleeping | | 9.9 | 26.8 | 94 | 5.1 |
+| Going home on waking | −4% | 9.6 | 27.7 | 93 | 5.0 |
+| Pinned while asleep | −6% | 9.3 | 30.8 | 96 | 5.1 |
+| Spinning for 50 ms after any command | −13% | 8.6 | 24.1 | 103 | 16.3 |
+| **Lingering** | −12% | 9.0 | 24.2 | 103 | 16.2 |
+
+Where workers share cores, going home changed a step by −1% and pinning by +4% with 16 workers on 4 cores. With 64 on 32 they cost 16% and 22%.
+So both lost, and [pinned-while-asleep.patch](pinned-while-asleep.patch) has them. Pinning would also hide a sleeping thread from the agent that divides the cores.
+
+## The rule
+
+A stream's thread *lingers* for 50 ms after its last collective, so an idle session, or one that only runs small commands, sleeps as before. It does not linger:
+
+- unless every stream of every worker has a core, with one more under a quota, or if spinning is [rationed](waiting-under-a-quota.md);
+- once others have taken 6 ms more than a quarter of its core;
+- once its affinity has been narrowed. The agent measures runnable time, so spinners would make it divide the cores among sessions that rarely collide, and could squeeze a larger neighbour.
+
+After either of the last two it rests for a second, and four times as long each time that it happens again, up to 17 minutes. So sessions that fill a host between them wait much as they did before.
+We weighed telling the agent which time was only spinning, but agents divide by what all of them can read in `/proc`.
