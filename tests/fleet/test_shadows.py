@@ -114,7 +114,7 @@ def test_a_shadow_gives_way_until_it_serves():
     with oarlock.Supervisor(Model, 1, shadow=True) as supervisor:
         shadow = shadow_of(supervisor, model := serving(supervisor))
         usual = standing(model)
-        assert standing(shadow) in [({os.SCHED_IDLE}, 1000), ({os.SCHED_BATCH}, 1000)]
+        assert standing(shadow) == ({shadows._low_policy()}, 1000)
         with paused(model.session.members[0].pid):  # Its generation lives on, so only the switch can tell.
             until(lambda: serving(supervisor) is shadow and standing(shadow) == usual, 30)
 

@@ -1,7 +1,8 @@
 """Keeps a shadow from harming the generation whose slots it shares.
 
 A shadow *gives way* until it serves, or until that generation has ended. Meanwhile its threads get a core
-only when no other wants it, and it goes first when memory runs out. journal/shadows.md has the measurements.
+only when no other wants it, and it goes first when memory runs out. The generation that has ended then does
+so for a moment, since its workers' exit is heavy work. journal/shadows.md has the measurements.
 """
 
 from __future__ import annotations
@@ -64,7 +65,7 @@ def _low_policy() -> int:
         os.setpriority(os.PRIO_PROCESS, 0, min(nice, 0) - 1)
         os.setpriority(os.PRIO_PROCESS, 0, nice)
         return os.SCHED_IDLE
-    return os.SCHED_BATCH
+    return os.SCHED_OTHER
 
 
 def _change(relay: RelayHandle, old_policy: int, policy: int, kill_score: str) -> None:
@@ -93,11 +94,11 @@ class GivingWay:
 
     def limit_to(self, relays: Iterable[RelayHandle]) -> None:
         before, self._relays = self._relays, set(relays)
-        for relay in self._relays - before:
-            _change(relay, os.SCHED_OTHER, _low_policy(), _FIRST_TO_BE_KILLED)
         for relay in before - self._relays:
             self._raise(relay)
             self._just_raised.add(relay)
+        for relay in self._relays - before:
+            _change(relay, os.SCHED_OTHER, _low_policy(), _FIRST_TO_BE_KILLED)
 
     def _raise(self, relay: RelayHandle) -> None:
         _change(relay, _low_policy(), os.SCHED_OTHER, self._own_score)
