@@ -6,6 +6,7 @@ import logging
 import os
 import signal
 import threading
+import time
 from pathlib import Path
 
 import numpy as np
@@ -114,9 +115,28 @@ def test_a_shadow_gives_way_until_it_serves():
     with oarlock.Supervisor(Model, 1, shadow=True) as supervisor:
         shadow = shadow_of(supervisor, model := serving(supervisor))
         usual = standing(model)
-        assert standing(shadow) == ({shadows._low_policy()}, 1000)
+        until(lambda: standing(shadow) == ({shadows._low_policy()}, 1000), 30)
         with paused(model.session.members[0].pid):  # Its generation lives on, so only the switch can tell.
             until(lambda: serving(supervisor) is shadow and standing(shadow) == usual, 30)
+
+
+def test_an_update_reaches_a_shadow_though_its_replica_leaves_no_core_idle():
+    def compute(seconds):
+        until_s = time.process_time() + seconds
+        while time.process_time() < until_s:
+            pass
+
+    def one_core():
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+
+    with (
+        agent("--slots", "1", preexec_fn=one_core) as host,
+        oarlock.Supervisor(Model, 1, hosts=[host.host], shadow=True, stall_timeout_s=100) as supervisor,
+    ):
+        shadow = shadow_of(supervisor, model := serving(supervisor))
+        model.session.send(lambda: threading.Thread(target=compute, args=[600], daemon=True).start())
+        supervisor.update(lambda each: each is shadow and each.session.call(compute, 1).get())
+        assert shadow_of(supervisor, model) is shadow
 
 
 def test_a_shadow_that_dies_is_reported_and_replaced_and_no_request_notices():

@@ -3,6 +3,9 @@
 A shadow *gives way* until it serves, or until that generation has ended. Meanwhile its threads get a core
 only when no other wants it, and it goes first when memory runs out. The generation that has ended then does
 so for a moment, since its workers' exit is heavy work. journal/shadows.md has the measurements.
+
+Where the replica leaves no time at all, a shadow would never be ready, and an update would never end. So one
+that has starved for a tick takes turns with the replica for the next.
 """
 
 from __future__ import annotations
@@ -11,16 +14,22 @@ import contextlib
 import functools
 import os
 import resource
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from oarlock._health.causes import of_host
 from oarlock._host.containment import descendants
 from oarlock._host.relay_handle import RelayHandle
-from oarlock._os.cpu_limits import available_memory_bytes, usable_memory_bytes
+from oarlock._os.cpu_limits import available_memory_bytes, usable_cores, usable_memory_bytes
+from oarlock._os.marks import cpu_ns
+from oarlock._os.process_stat import stat_of
+from oarlock._protocol.timing import now_s
 from oarlock.errors import OutOfResources
 
 _FIRST_TO_BE_KILLED = "1000"
+_LEAST_SHARE = 0.2
+"""Of the time that it could use. With less, a shadow starves."""
 _REMEDY = "load the weights with keep=True and do not copy them, or use a standby on other hosts"
 
 
@@ -68,19 +77,57 @@ def _low_policy() -> int:
     return os.SCHED_OTHER
 
 
+def _threads(pid: int) -> list[int]:
+    with contextlib.suppress(OSError):
+        return list(map(int, os.listdir(f"/proc/{pid}/task")))
+    return []
+
+
+def _processes(relay: RelayHandle) -> Iterator[int]:
+    """The relay is given before the rest are sought, since what it starts inherits its settings."""
+    if pid := relay.living_pid:
+        yield pid
+        yield from descendants(pid)
+
+
 def _change(relay: RelayHandle, old_policy: int, policy: int, kill_score: str) -> None:
-    """Parents go first, since what they start inherits both. A policy that others have set stays."""
-    family = [relay.living_pid] if relay.living_pid else []
-    for pid in family:
+    """A policy that others have set stays."""
+    for pid in _processes(relay):
         with contextlib.suppress(OSError):
             Path(f"/proc/{pid}/oom_score_adj").write_text(kill_score)
-        with contextlib.suppress(OSError):
-            for thread in map(int, os.listdir(f"/proc/{pid}/task")):
-                with contextlib.suppress(OSError):
-                    if os.sched_getscheduler(thread) == old_policy:
-                        os.sched_setscheduler(thread, policy, os.sched_param(0))
-        if pid == family[0]:
-            family += descendants(pid)
+        for thread in _threads(pid):
+            with contextlib.suppress(OSError):
+                if os.sched_getscheduler(thread) == old_policy:
+                    os.sched_setscheduler(thread, policy, os.sched_param(0))
+
+
+class _Demand(NamedTuple):
+    at_s: float
+    ran_s: dict[int, float]
+    runnable: set[int]
+
+    @classmethod
+    def of(cls, relay: RelayHandle) -> _Demand:
+        demand = cls(now_s(), {}, set())
+        for pid in _processes(relay):
+            with contextlib.suppress(OSError):
+                demand.ran_s[pid] = cpu_ns(pid) / 1e9
+                demand.runnable.update(
+                    each for each in _threads(pid) if stat_of(f"{pid}/task/{each}")[0] == b"R"
+                )
+        return demand
+
+    def has_starved_since(self, before: _Demand) -> bool:
+        cores = min(len(self.runnable & before.runnable), usable_cores())
+        ran_s = sum(total_s - before.ran_s.get(pid, 0) for pid, total_s in self.ran_s.items())
+        return ran_s < _LEAST_SHARE * cores * (self.at_s - before.at_s)
+
+
+def _may_be_crowded() -> bool:
+    """It counts the whole machine's runnable threads, the caller's too."""
+    with contextlib.suppress(OSError):
+        return int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0]) > usable_cores()
+    return True
 
 
 class GivingWay:
@@ -88,6 +135,8 @@ class GivingWay:
         self._relays: set[RelayHandle] = set()
         self._just_raised: set[RelayHandle] = set()
         """A thread may have been born low meanwhile."""
+        self._demands: dict[RelayHandle, _Demand] = {}
+        self._fed: set[RelayHandle] = set()
         self._own_score = "0"
         with contextlib.suppress(OSError):
             self._own_score = Path("/proc/self/oom_score_adj").read_text()
@@ -103,7 +152,20 @@ class GivingWay:
     def _raise(self, relay: RelayHandle) -> None:
         _change(relay, _low_policy(), os.SCHED_OTHER, self._own_score)
 
+    def _feed(self) -> None:
+        for relay in self._fed & self._relays:
+            _change(relay, os.SCHED_OTHER, _low_policy(), _FIRST_TO_BE_KILLED)
+        may_starve = self._relays and _low_policy() != os.SCHED_OTHER and _may_be_crowded()
+        before = self._demands
+        self._demands = now = {each: _Demand.of(each) for each in self._relays if may_starve and each.is_live}
+        self._fed = {
+            each for each in now.keys() & before if now[each].has_starved_since(before[each])
+        } - self._fed
+        for relay in self._fed:
+            _change(relay, _low_policy(), os.SCHED_OTHER, _FIRST_TO_BE_KILLED)
+
     def tick(self) -> None:
+        self._feed()
         raised, self._just_raised = self._just_raised - self._relays, set()
         for relay in raised:
             self._raise(relay)
