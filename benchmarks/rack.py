@@ -83,6 +83,7 @@ def _credentials(tls: bool) -> dict[str, str]:
         "OARLOCK_TOKEN": secrets.token_hex(32),
         "OARLOCK_TLS": str(make_certificates(_FOLDER / "keys")) if tls else "",
         "OARLOCK_PLAINTEXT": "" if tls else "1",
+        "XDG_STATE_HOME": os.environ.get("XDG_STATE_HOME") or str(_FOLDER / "state"),
     }
 
 

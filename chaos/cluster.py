@@ -11,6 +11,7 @@ import random
 import re
 import resource
 import secrets
+import shutil
 import signal
 import subprocess
 import sys
@@ -24,7 +25,7 @@ from chaos.proxy import CONTROLLER
 ROOT = Path(__file__).resolve().parent.parent
 LINGER_S = 12
 SMALL_PARTS = "/memfd:oarlock-saved (deleted)"
-AGENTS_HELPERS = ("oarlock-templ", "oarlock-log")
+AGENTS_HELPERS = ("oarlock-templ", "oarlock-log", "oarlock-disk")
 
 
 def make_certificates(folder):
@@ -49,7 +50,7 @@ class Cluster:
         self.exited = set()
         self.shared_files = set()
         self._pidfds, self._stdout = {}, os.pipe()
-        self._temporary = folder / "tmp"
+        self._temporary, self._states = folder / "tmp", folder / "states"
         self._temporary.mkdir()
         paths = [ROOT / "chaos" / "site", ROOT, Path(oarlock.__file__).parent.parent]
         paths += filter(None, [os.environ.get("PYTHONPATH")])
@@ -87,6 +88,9 @@ class Cluster:
         if self.agents[host] and self.agents[host].pid not in self.exited:
             return
         options = ["--listen", self.hosts[host], "--slots", str(self.plan["workers"] // self.plan["hosts"])]
+        state = self._states / str(host)
+        shutil.rmtree(state, ignore_errors=True)  # It comes back with an empty disk.
+        options += ["--state-dir", str(state)]
         self.agents[host] = await self.spawn(host, "-m", "oarlock", "agent", *options, stdout=-1)
         banner = (await self.agents[host].stdout.readline()).decode()
         self.hosts[host] = next(word for word in banner.split() if word.startswith(self.subnet)).rstrip(",.")

@@ -36,7 +36,8 @@ def run(plan, folder, own_session=False):
             conductor.wait(PATIENCE_S + 2 * plan["duration_s"])
         except subprocess.TimeoutExpired:
             conductor.terminate()
-    shutil.rmtree(folder / "files", ignore_errors=True)
+    for large in ("files", "states"):
+        shutil.rmtree(folder / large, ignore_errors=True)
     if conductor.returncode:
         trouble = {"checker": [(folder / "output.txt").read_text()[-1000:]]}
         return dict(violations=trouble, checked={}, struck=[], endings=[], commands_per_s=None, lag_s=0)

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import secrets
+import shutil
 import signal
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -23,6 +25,9 @@ def pytest_addoption(parser):
 def pytest_configure(config):
     # The suite neither reads nor makes the user's own secret.
     os.environ["OARLOCK_TOKEN"] = secrets.token_hex(16)
+    # Nor its agents' state.
+    os.environ["XDG_STATE_HOME"] = states = tempfile.mkdtemp(prefix="oarlock-tests-")
+    config.add_cleanup(lambda: shutil.rmtree(states, ignore_errors=True))
     os.environ.pop("OARLOCK_TLS", None)
     if folder := config.getoption("--tls", None):
         os.environ["OARLOCK_TLS"] = folder
@@ -65,14 +70,25 @@ def pytest_collection_modifyitems(items):
 
 
 @pytest.fixture(autouse=True)
-def no_process_is_leaked():
+def state_home():
+    """An agent must not find what another test's left at its address."""
+    outer = os.environ["XDG_STATE_HOME"]
+    os.environ["XDG_STATE_HOME"] = own = f"{outer}/{secrets.token_hex(4)}"
+    yield Path(own)
+    os.environ["XDG_STATE_HOME"] = outer
+    shutil.rmtree(own, ignore_errors=True)
+
+
+@pytest.fixture(autouse=True)
+def no_process_is_leaked(state_home):
     """Fails a test that leaves a process behind. Those of wider fixtures were there before, and may stay."""
     before = {process.pid for process in descendants()}
 
     def new():
         found = [process for process in descendants() if process.pid not in before]
-        # An agent that stays keeps the templates that it made for the test.
-        return [each for each in found if not ("templ" in each.name and each.parent_pid in before)]
+        # An agent that stays keeps the templates that it made for the test, and its folder's keeper.
+        helpers = [each for each in found if "templ" in each.name or each.name == "oarlock-disk"]
+        return [each for each in found if not (each in helpers and each.parent_pid in before)]
 
     yield
     leaked = survivors(new, 10)

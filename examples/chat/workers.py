@@ -85,7 +85,7 @@ class Workers:
         """Saves the pages that its row asked to copy."""
         async with self._copies.step():  # So that an error costs only this save.
             copy = await self._copies.aio.call(Outcome.get_copy, result.outcome, result.row)
-        confirmed = await self._copies.aio.save(copy, ttl_s=ttl_s)
+        confirmed = await self._copies.aio.save(copy, ttl_s=ttl_s, durable=False)
         return await confirmed
 
     async def restore(self, saved: oarlock.Saved) -> oarlock.Ref | None:

@@ -33,12 +33,16 @@ spec:
   replicas: 4
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: oarlock}}
+  # The home has the state folder, with up to --save-mib of saved values.
+  volumeClaimTemplates:
+    - metadata: {name: home}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 16Gi}}}
   template:
     metadata: {labels: {app: oarlock}}
     spec:
       enableServiceLinks: false
       # The agent keeps the last copy of a saved value until that has moved, been released or expired. This is a
-      # year. To lose the value and stop at once, use: kubectl delete pod NAME --grace-period=1
+      # year. To stop at once, and leave it on the pod's volume, use: kubectl delete pod NAME --grace-period=1
       terminationGracePeriodSeconds: 31536000
       securityContext:
         runAsNonRoot: true
@@ -46,15 +50,19 @@ spec:
         runAsGroup: 10001
         # A secret's files belong to root, so the agent reads them through this group.
         fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       volumes:
         - {name: tls, secret: {secretName: oarlock-tls, defaultMode: 0440}}
-        - {name: home, emptyDir: {}}
       containers:
         - name: agent
           image: your-image
-          command: [oarlock, agent, --slots, "8", --keep-mib, "8192", --http, "0.0.0.0:9420"]
+          command: [oarlock, agent, --slots, "8", --keep-mib, "8192", --http, "0.0.0.0:9420",
+                    --state-dir, state, --domain, $(DOMAIN)]
           lifecycle:
+            postStart:
+              # The state folder has kept the drain with which the last pod stopped.
+              exec: {command: [sh, -c, "until oarlock drain 127.0.0.1 --undo; do sleep 1; done"]}
             preStop:
               # Allow for a set-up and the supervisors' retire_timeout_s, and stay under the grace period.
               exec: {command: [oarlock, drain, 127.0.0.1, --wait, --timeout, "570"]}
@@ -63,6 +71,9 @@ spec:
           env:
             - name: OARLOCK_TOKEN
               valueFrom: {secretKeyRef: {name: oarlock, key: token}}
+            # The pods of one node fail together. For zones, put domain=ZONE in the controller's hosts file.
+            - name: DOMAIN
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - {name: OARLOCK_TLS, value: /etc/oarlock/tls}
             # The image need not know this user, but libraries such as PyTorch want its name and home.
             - {name: USER, value: oarlock}

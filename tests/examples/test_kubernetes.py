@@ -17,6 +17,7 @@ from tests.support.processes import until
 MANIFEST = Path(__file__).parents[2] / "examples/deploy/kubernetes.yaml"
 POD = list(yaml.safe_load_all(MANIFEST.read_text()))[-1]["spec"]["template"]["spec"]
 [CONTAINER] = POD["containers"]
+COMMAND = [each.replace("$(DOMAIN)", "node-1.example") for each in CONTAINER["command"]]
 
 
 def probe(address, kind):
@@ -48,7 +49,7 @@ def test_a_pod_is_empty_before_it_stops_and_its_request_is_not_cut_short(tmp_pat
     failures, hook = [], CONTAINER["lifecycle"]["preStop"]["exec"]["command"]
     assert float(hook[hook.index("--timeout") + 1]) < POD["terminationGracePeriodSeconds"]
     with (
-        in_pod(*CONTAINER["command"], "--listen=127.0.0.1:0", "--http=127.0.0.1:0") as pod,
+        in_pod(*COMMAND, "--listen=127.0.0.1:0", "--http=127.0.0.1:0") as pod,
         agent("--slots=2") as spare,
     ):
         host, http = pod.line().split()[-1], pod.line().split()[-1]
@@ -72,6 +73,14 @@ def test_a_pod_is_empty_before_it_stops_and_its_request_is_not_cut_short(tmp_pat
             with supervisor.use() as session:
                 assert (hosts_of(session), session.call(oarlock.rank).gather()) == ([spare.host] * 2, [0, 1])
     assert failures == []
+    with in_pod(*COMMAND, "--listen=127.0.0.1:0", "--http=127.0.0.1:0") as pod:
+        host, http = pod.line().split()[-1], pod.line().split()[-1]
+        assert probe(http, "readiness") == 503
+        *shell, script = CONTAINER["lifecycle"]["postStart"]["exec"]["command"]
+        script = script.replace("oarlock drain 127.0.0.1", f"{sys.executable} -m oarlock drain {host}")
+        with rig.Program(*user, *shell, script, env=env) as starting:
+            starting.output()
+        assert probe(http, "readiness") == 200
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unprivileged pod cannot make cgroups")

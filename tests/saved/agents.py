@@ -1,10 +1,12 @@
 """Agents that a test can stop and start again, and what they hold."""
 
 import contextlib
+import itertools
 import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import oarlock
 from oarlock._controller.placement.connectors import Connector
@@ -13,6 +15,7 @@ from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import HOST_STATUS
 from tests.saved.values import LARGE, SMALL, check, save
 from tests.support.fleet import kept_address, until
+from tests.support.processes import descendants
 
 PATIENCE_S = 60
 
@@ -52,9 +55,38 @@ class Agents(contextlib.ExitStack):
     def add(self, count, **environment):
         return self.start(*(self.enter_context(kept_address()) for _ in range(count)), **environment)
 
+    def _folders(self, host):
+        return [*Path(os.environ["XDG_STATE_HOME"], "oarlock").glob(f"*-{host.replace(':', '-')}-*")]
+
+    def folder(self, host):
+        """The default one."""
+        (found,) = self._folders(host)
+        return found
+
+    def kill(self, *hosts):
+        """At one moment, with all that they have started. Their disks stay."""
+        pids = [self.processes[host].pid for host in hosts]
+        pids += [each.pid for pid in pids for each in descendants(pid)]
+        for number, pid in itertools.product((signal.SIGSTOP, signal.SIGKILL), pids):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+        for host in hosts:
+            self.processes[host].wait(PATIENCE_S)
+
     def stop(self, host, number=signal.SIGKILL):
+        """SIGKILL loses its disk too."""
         self.processes[host].send_signal(number)
         self.processes[host].wait(PATIENCE_S)
+        for folder in self._folders(host) if number == signal.SIGKILL else ():
+            folder.rename(folder.with_name(f"lost{self.processes[host].pid}"))
+
+
+def faulty_disk(folder):
+    """For `Agents.add`. Its module says what the test can do in that folder."""
+    path = os.pathsep.join(
+        filter(None, [str(Path(__file__).with_name("faulty_disk")), os.environ.get("PYTHONPATH")])
+    )
+    return dict(arguments=["--state-dir", folder / "state"], DISK=str(folder), PYTHONPATH=path)
 
 
 def held(host, route="status"):

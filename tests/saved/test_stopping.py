@@ -46,7 +46,7 @@ def test_holders_that_stop_together_do_not_count_on_each_other(agents, tmp_path)
 
 def test_only_a_later_sigint_stops_at_once_and_what_that_loses_is_named(agents, tmp_path):
     with (log := tmp_path / "log").open("w") as file:
-        saves = save_two(hosts := agents.add(1, log=file))
+        saves = save_two(hosts := agents.add(1, log=file), durable=False)
     agent = agents.processes[hosts[0]]
     with paused(agent.pid):
         agent.send_signal(signal.SIGTERM)

@@ -63,12 +63,22 @@ def test_values_and_their_handles_outlast_a_rolling_upgrade(agents, old, way):
         agents.stop(host, signal.SIGTERM)
         if not new:
             agents.start(host)
+    agents.kill(*new or hosts)  # They are on disk now.
+    agents.start(*new or hosts)
     with oarlock.Session(1, hosts=new or hosts) as session:
         for count, saved in pickle.loads(bytes.fromhex(handles)):
             assert saved.renew().result(PATIENCE_S)
             assert np.array_equal(session.restore(saved).get(), np.arange(2 * count))
             assert saved.release().result(PATIENCE_S)
     await_values(new or hosts, [0] * len(new or hosts))
+
+
+def test_an_old_agent_counts_only_for_a_save_that_is_not_durable(agents, old):
+    with oarlock.Session(1, hosts=(hosts := agents.add(1) + agents.add(1, python=old))) as session:
+        with pytest.raises(oarlock.Refused, match="keeps nothing on disk: upgrade it"):
+            save(session, 1)
+        await_values(hosts, [0, 0])
+        assert save(session, 1, durable=False).hosts == sorted(hosts)
 
 
 def test_a_supervisors_close_frees_weights_that_have_moved_to_an_old_agent(agents, old):

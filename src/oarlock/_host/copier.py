@@ -57,7 +57,7 @@ from oarlock.errors import (
 
 _CONNECTIONS, _MOST_CONNECTIONS = 2, 8
 """To one host. Small, middling and large parts each have their own, and only large ones get more than 2."""
-_BUSY_PAUSE_S = _REPORT_S = 0.1
+_BUSY_PAUSE_S, _REPORT_S = 0.1, 0.02
 _REPORT_BYTES = 1 << 16
 _RETRIES = 3
 """Of one chunk, after its connection broke or brought wrong bytes."""
@@ -69,6 +69,8 @@ class Copy(NamedTuple):
     is_wanted: Callable[[], bool]
     """Is asked as the chunks come."""
     on_done: Callable[[Entry | OarlockError], object]
+    on_chunks: Callable[[Entry, range], object]
+    """Hears of those that are verified and stored."""
 
 
 class _Filling:
@@ -103,9 +105,12 @@ class _Range:
     chunks: range
     """Those that are not yet known to be stored."""
     retries: int = _RETRIES
+    is_in_agent: bool = True
 
     def advance_to(self, chunk: int) -> None:
         if chunk > self.chunks.start:
+            if self.is_in_agent:
+                self.filling.copy.on_chunks(self.filling.draft.entry, range(self.chunks.start, chunk))
             self.chunks, self.retries = range(chunk, self.chunks.stop), _RETRIES
 
     @property
@@ -233,6 +238,7 @@ def _read_alone(passed: ByteStream, job: _Range, agent: ByteStream) -> None:
     def report(error: OarlockError | None = None) -> None:
         write_frame(agent, MESSAGE, 0, pickle.dumps((job.chunks.start, error)), watch)
 
+    job.is_in_agent = False
     try:
         stream, reported_s = takeover.inherit(passed.fds, passed.key, listening=False), time.monotonic()
         for _ in _read(stream, job):

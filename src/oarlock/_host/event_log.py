@@ -13,6 +13,7 @@ import socket
 import stat
 import time
 from collections import deque
+from collections.abc import Callable
 
 from oarlock._host.processes import fork
 from oarlock._protocol.agent import Ending
@@ -31,6 +32,7 @@ class EventLog:
         """A `quiet` agent shares its standard error with a controller, and logs only its own faults."""
         self._quiet, self._skipped = quiet, 0
         self.endings: deque[Ending] = deque(maxlen=MAX_ENDINGS)
+        self.on_ending: Callable[[], object] = bool
         self._writer: socket.socket | None = None
         mode = os.fstat(_STDERR).st_mode
         self._needs_writer = stat.S_ISREG(mode) or os.isatty(_STDERR)
@@ -47,6 +49,7 @@ class EventLog:
         self.endings.append(
             Ending(spec.generation, spec.session_name, controller, cause.kind, text, time.time())
         )
+        self.on_ending()
         self.note(f"{_title(spec)} ended: {cause.kind}: {text}")
 
     def note(self, text: str) -> None:

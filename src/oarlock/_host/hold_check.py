@@ -207,7 +207,15 @@ class Check:
     def _keep(self, name: str) -> Keep:
         is_last_resort = self._holds.is_closing and not self._is_safe(name)
         hold, next_parts = self.hold, [each for each in self.hold.next_parts if each.after == name]
-        return Keep(hold.terms, [hold.parts[name].part], hold.address, is_last_resort, next_parts, hold.sites)
+        return Keep(
+            hold.terms,
+            [hold.parts[name].part],
+            hold.address,
+            is_last_resort,
+            next_parts,
+            hold.sites,
+            hold.is_durable,
+        )
 
     def _hosts(self) -> list[str]:
         """Holders that leave together share the order of spares, or each would add copies of its own."""

@@ -41,29 +41,33 @@ def _free(file: Entry, start: int, size_bytes: int) -> None:
     free_range(file.fd, start, cost_bytes(size_bytes))
 
 
+def write_chunk(fd: int, at: int, data: memoryview, part_bytes: int) -> None:
+    """Into a draft's file. Raises `OSError` or `MemoryError`."""
+    if part_bytes > OWN_FILE_BYTES:
+        pages = Pages(len(data))
+        pages.share(fd, at)
+        pages.enlarge(0, len(data))
+    while data:
+        count = os.pwrite(fd, data, at)
+        at, data = at + count, data[count:]
+
+
 class Draft:
-    """A part that is being filled, and that nobody else sees yet. Forked children may each write some of it.
+    """A part that is being filled, and that no reader sees yet. Other processes may each write some of it.
 
     Its methods raise `OSError` or `MemoryError`.
     """
 
     def __init__(self, entry: Entry) -> None:
-        self._entry, self.fd, self._has_own_file = entry, entry.fd, entry.size_bytes > OWN_FILE_BYTES
+        self.entry, self.fd = entry, entry.fd
 
     def write(self, at: int, data: memoryview) -> None:
-        """Of one chunk."""
-        if self._has_own_file:
-            pages = Pages(len(data))
-            pages.share(self.fd, at)
-            pages.enlarge(0, len(data))
-        while data:
-            count = os.pwrite(self.fd, data, self._entry.start + at)
-            at, data = at + count, data[count:]
+        write_chunk(self.fd, self.entry.start + at, data, self.entry.size_bytes)
 
     def finish(self) -> Entry:
-        if self._has_own_file:
+        if self.entry.size_bytes > OWN_FILE_BYTES:
             seal(self.fd)
-        return self._entry
+        return self.entry
 
 
 class PartFiles:

@@ -8,6 +8,7 @@ import platform
 import signal
 import socket
 import sys
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -65,6 +66,9 @@ def agent(
     http: Annotated[
         str | None, typer.Option(help="Serve /metrics, /healthz and /readyz here, as host:port.")
     ] = None,
+    state_dir: Annotated[
+        Path | None, typer.Option(help="For what outlasts the agent. Default: one in ~/.local/state/oarlock.")
+    ] = None,
     domain: Annotated[str, typer.Option(help="Names the hosts that fail together, such as a rack.")] = "",
 ) -> None:
     """Offers this host to controllers that have the secret."""
@@ -74,7 +78,14 @@ def agent(
     http_fd = _listen(http).detach() if http else -1
     if http:
         os.set_inheritable(http_fd, True)
-    command, environment = agent_command(listener, slots or 0, slots or 0, http_fd=http_fd, domain=domain)
+    command, environment = agent_command(
+        listener,
+        slots or 0,
+        slots or 0,
+        http_fd=http_fd,
+        domain=domain,
+        state_dir=str(state_dir.absolute() if state_dir else ""),
+    )
     quotas_mib = {"OARLOCK_KEEP_MIB": keep_mib, "OARLOCK_SAVE_MIB": save_mib}
     environment |= {name: str(mib) for name, mib in quotas_mib.items() if mib is not None}
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # Until the new program has its handler.

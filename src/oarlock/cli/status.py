@@ -160,9 +160,9 @@ def print_values(values: Iterable[SavedValue]) -> None:
 
 
 def _print_fleet(fleet: Fleet) -> None:
-    hosts, sessions = fleet.hosts, fleet.sessions
+    hosts, sessions, has_domains = fleet.hosts, fleet.sessions, any(each.domain for each in fleet.hosts)
     _print_table(
-        ("host", "state", "slots", "leased", "free", "kept", "saved", "version"),
+        ("host", "state", "slots", "leased", "free", "kept", "saved", "version", *["domain"] * has_domains),
         (
             (
                 h.host,
@@ -173,6 +173,7 @@ def _print_fleet(fleet: Fleet) -> None:
                 decimal(h.kept_bytes),
                 decimal(h.saved.size_bytes),
                 h.version,
+                *[h.domain] * has_domains,
             )
             for h in hosts
         ),
@@ -207,6 +208,8 @@ def _print_fleet(fleet: Fleet) -> None:
     for host in hosts:
         if host.problem:
             print(printable(f"{host.host}: {host.problem}"))
+        if host.saved.disk_problem:
+            print(printable(f"{host.host}: durable saves fail, since {host.saved.disk_problem}"))
         if count := host.saved.short_values:
             print(printable(f"{host.host}: {count} saved values lack a copy. {host.saved.problem}"))
         if count := host.saved.broken_values:

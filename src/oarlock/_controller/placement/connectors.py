@@ -119,6 +119,7 @@ def agent_command(
     owner_fd: int = -1,
     http_fd: int = -1,
     domain: str = "",
+    state_dir: str = "",
 ) -> tuple[list[str], dict[str, str]]:
     """The arguments and environment of an agent whose machine will run up to `sharers` workers.
 
@@ -137,14 +138,14 @@ def agent_command(
     start = "import gc, sys; gc.disable(); sys.path.append(sys.argv.pop(1)); "
     start += "from oarlock._host.agent import main; gc.enable(); main()"
     numbers = map(str, (listener.fileno(), slots, owner_fd, http_fd))
-    return [sys.executable, "-P", "-c", start, package, *numbers, domain], environment
+    return [sys.executable, "-P", "-c", start, package, *numbers, domain, state_dir], environment
 
 
 class LocalAgent:
     """An agent on loopback that dies with this process. It can be dialled at once, while it loads."""
 
     @naming_limits()
-    def __init__(self, slots: int, sharers: int, *, own_session: bool = True) -> None:
+    def __init__(self, slots: int, sharers: int, *, own_session: bool = True, state_dir: str = "") -> None:
         """Linux schedules each terminal session as a group, and a yield hands a core over only within one.
 
         That shields an agent's workers from this program's threads. Simulated hosts wait for each other,
@@ -162,7 +163,9 @@ class LocalAgent:
                 self.control.try_send(Hello("tls", body=tls.good_pair()))
             with listen_on_loopback() as listener:
                 self.address = join_address(*listener.getsockname()[:2])
-                command, environment = agent_command(listener, slots, sharers, owner_fd=theirs.fd)
+                command, environment = agent_command(
+                    listener, slots, sharers, owner_fd=theirs.fd, state_dir=state_dir
+                )
                 try:
                     self.process = subprocess.Popen(
                         command,

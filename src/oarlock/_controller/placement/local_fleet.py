@@ -3,6 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import os
+import secrets
+import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -24,8 +27,12 @@ def local_fleet(hosts: int, slots: int) -> Iterator[Fleet]:
         raise ValueError(f"a fleet needs at least one host and one slot, not {hosts} and {slots}")
     local_secret()
     agents: list[LocalAgent] = []
+    owner_pid, temporary = os.getpid(), os.path.abspath(os.environ.get("TMPDIR") or "/tmp")
+    folders = [f"{temporary}/oarlock-state-{secrets.token_hex(8)}" for _ in range(hosts)]
     try:
-        agents.extend(LocalAgent(slots, hosts * slots, own_session=hosts == 1) for _ in range(hosts))
+        agents.extend(
+            LocalAgent(slots, hosts * slots, own_session=hosts == 1, state_dir=each) for each in folders
+        )
         load_session_modules()
         for agent in agents:
             agent.wait_until_ready(60 + hosts)
@@ -35,3 +42,7 @@ def local_fleet(hosts: int, slots: int) -> Iterator[Fleet]:
             agent.dismiss()
         for agent in agents:
             agent.stop()
+        for folder in (
+            folders if os.getpid() == owner_pid else ()
+        ):  # An agent's whole tree may have been killed.
+            shutil.rmtree(folder, ignore_errors=True)
