@@ -152,6 +152,24 @@ def test_a_host_whose_handshake_never_ends_is_given_up_in_time(proxied, reader):
     assert "could not read" in str(caught.value)
 
 
+def test_a_host_that_is_slow_for_the_controller_too_is_given_up_in_time(proxied, reader):
+    """The search takes its share of the time before the worker's two attempts."""
+    saved, proxy = proxied
+    assert saved.renew().result(60)
+    earlier, find = proxy.connections, restore.Restore._find
+
+    def trickle(piece, direction, number):
+        time.sleep(0.5 * (direction == "out" and number >= earlier))
+        return piece
+
+    proxy.piece_bytes, proxy.filter = lambda: 1, trickle
+    with pytest.MonkeyPatch.context() as patch, raises_within(PROMISE_S, oarlock.Unavailable):
+        patch.setattr(
+            restore.Restore, "_find", lambda *given, **named: time.sleep(1) or find(*given, **named)
+        )
+        reader.restore(saved)
+
+
 def test_three_hosts_that_never_give_the_bytes_are_given_up_together(patient_placement):
     def stall_bulk(stalled, delay_s, piece, direction, number):
         if direction == "out" and len(piece) > 8192:

@@ -25,3 +25,12 @@ def stall_file_reads(until):
         return memoryview(bytes(stop - start))
 
     SliceReader.read = read
+
+
+def lack_files():
+    """As on a host that has no copy of any checkpoint."""
+
+    def absent(*_):
+        raise FileNotFoundError
+
+    SliceReader.read = absent

@@ -15,7 +15,7 @@ from oarlock._protocol.transfer import Shard
 def test_a_round_completes_its_hosts_and_each_chunk_leaves_the_controller_at_most_once(
     hosts, chunks, kept, random
 ):
-    value = Value(None, [], Shard(1, chunks * CHUNK_BYTES, "name", shared=True))
+    value = Value(object(), [], Shard(1, chunks * CHUNK_BYTES, "name", shared=True))
     targets = [Target(value, rank, f"host{rank}") for rank in range(hosts)]
     for target in targets:
         target.missing -= {index for index in range(1, chunks) if random.random() < 0.1}

@@ -300,7 +300,7 @@ def test_ctrl_c_anywhere_in_giving_connections_back_loses_none():
 
 
 def test_a_kernel_that_is_slow_to_find_huge_pages_does_not_look_like_a_silent_link(monkeypatch):
-    monkeypatch.setattr("oarlock._controller.transfer.push.usable_cores", lambda: 1)  # For one long run.
+    monkeypatch.setattr("oarlock._controller.transfer.courier.usable_cores", lambda: 1)  # For one long run.
 
     def slow_down():
         from oarlock._os.pages import HUGE_BYTES, Pages

@@ -21,8 +21,10 @@ _MAX_BUFFERS = 512
 _LOOPBACK_BYTES = 256 << 10
 
 
-def _move(stream: ByteStream, sending: bool, buffers: Sequence[Any], on_progress: OnProgress) -> int:
-    checksum, fd = 0, stream.write_fd if sending else stream.read_fd
+def _move(
+    stream: ByteStream, sending: bool, buffers: Sequence[Any], on_progress: OnProgress, checksum: int = 0
+) -> int:
+    fd = stream.write_fd if sending else stream.read_fd
     try:
         for first in range(0, len(buffers), _MAX_BUFFERS):
             checksum = move_buffers(
@@ -42,9 +44,11 @@ def send_chunks(stream: ByteStream, buffers: Sequence[Any], on_progress: OnProgr
     return _move(stream, True, buffers, on_progress)
 
 
-def receive_chunks(stream: ByteStream, buffers: Sequence[memoryview], on_progress: OnProgress) -> int:
-    """Fills the buffers, and returns their checksum."""
-    return _move(stream, False, buffers, on_progress)
+def receive_chunks(
+    stream: ByteStream, buffers: Sequence[memoryview], on_progress: OnProgress, checksum: int = 0
+) -> int:
+    """Fills the buffers, and returns their checksum, which goes on from that of any earlier ones."""
+    return _move(stream, False, buffers, on_progress, checksum)
 
 
 def narrow(stream: ByteStream, buffers: bool = True) -> None:

@@ -2,7 +2,7 @@
 
 A transfer connection carries one `ShardRequest` at a time. The worker answers with `Arrived` messages, of
 which the last is `final`. It reports a chunk only once that is in place and verified, and the controller then
-chooses another source for the rest.
+chooses another source for the rest. While a worker reads from hosts, it may be sent the addresses of more.
 """
 
 from __future__ import annotations
@@ -55,6 +55,8 @@ class FromHosts(Struct, tag=True):
     """More shards are likely to follow from the same hosts."""
     patience_s: float = 0
     """If set, a host that takes longer over a chunk counts as busy, and none fails for being slow."""
+    dial_s: float = 4.0
+    """For reaching a host. A restore makes two attempts, and each ends before its idle connections close."""
 
 
 class FromController(Struct, tag=True):
@@ -94,4 +96,4 @@ class Arrived(Struct, array_like=True):
     """If set, the worker has no room for the push and will hang up. It names the limit."""
 
 
-SHARD_REQUEST, ARRIVED = decoder_for(ShardRequest), decoder_for(Arrived)
+SHARD_REQUEST, ARRIVED = decoder_for(ShardRequest | str), decoder_for(Arrived)

@@ -12,7 +12,7 @@ import contextlib
 import math
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 
 from oarlock._health.bulk_work import Piece
 from oarlock._io.byte_stream import SLICE_S, Watch
@@ -64,23 +64,30 @@ class Download:
         self.failed: set[str] = set()
         self.busy: set[str] = set()
 
-    def run(self, sources: Sequence[Source], watch: Watch) -> None:
+    def run(
+        self, sources: Iterable[Source], watch: Watch, more: Callable[[], Iterable[Source]] = tuple
+    ) -> None:
         """Returns when the shard is complete, time is up, or its sources have given what they will."""
-        jobs = [(source, threading.Lock()) for _ in range(self._threads_a_source) for source in sources]
-        threads = []
+        locks, threads = list[threading.Lock](), list[threading.Thread]()
         silence, whole, missing = _Silence(), _Silence(), len(self._staged.missing)
-        try:
+
+        def start(new: list[Source]) -> None:
             with contextlib.suppress(ResourceExhausted):  # With none at all, the controller sends the shard.
-                for job in jobs:
-                    threads.append(start_thread("oarlock-fetch", self._work, *job))
+                for source in new * self._threads_a_source:
+                    locks.append(threading.Lock())
+                    threads.append(start_thread("oarlock-fetch", self._work, source, locks[-1]))
+
+        try:
+            start([*sources])
             while not self._staged.complete.wait(SLICE_S) and any(thread.is_alive() for thread in threads):
                 watch()
+                start([*more()])
                 moved, self._moved = self._moved or missing > (missing := len(self._staged.missing)), False
                 if silence.lasted_s(moved) > STALL_TIMEOUT_S or whole.lasted_s(False) > self._limit_s:
                     break
         finally:
             self._stopped = True
-            for _, writing in jobs:
+            for writing in locks:
                 with writing:
                     self._give_up(writing)
 

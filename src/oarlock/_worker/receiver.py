@@ -11,7 +11,7 @@ import select
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 
 import msgspec
@@ -27,7 +27,7 @@ from oarlock._os.limits import exhaustion
 from oarlock._os.threads import start_thread
 from oarlock._protocol import holds
 from oarlock._protocol.idle_readers import IdleReaders
-from oarlock._protocol.shard_cache import KEEP
+from oarlock._protocol.shard_cache import KEEP, chunk_count, digest_of
 from oarlock._protocol.transfer import (
     CHECKSUM_BYTES,
     MAX_MESSAGE_BYTES,
@@ -43,7 +43,7 @@ from oarlock._worker import saving
 from oarlock._worker.cached_shards import CacheClient
 from oarlock._worker.download import Download
 from oarlock._worker.shard_memory import Memory
-from oarlock._worker.shard_sources import FileSource, HostSource, Source
+from oarlock._worker.shard_sources import FileSource, HostSource
 from oarlock._worker.staging import Staged
 from oarlock.errors import ChannelError, CorruptFrame, ResourceExhausted, SessionEnded
 
@@ -63,14 +63,24 @@ class _Connection:
     def next_fetch(self) -> ShardRequest:
         idle = select.poll()
         idle.register(self.stream.read_fd, select.POLLIN)
-        self.await_link()
-        idle.poll()
-        self._in_hand[self.stream] = time.monotonic()
-        request: ShardRequest = unpack(
-            self.read(Inbound(self.stream, limit_bytes=MAX_MESSAGE_BYTES)), SHARD_REQUEST
-        )
-        self._reported_at_s = time.monotonic()
-        return request
+        while True:
+            self.await_link()
+            idle.poll()
+            self._in_hand[self.stream] = time.monotonic()
+            if isinstance(request := self._next_message(), ShardRequest):  # An address may come too late.
+                self._reported_at_s = time.monotonic()
+                return request
+
+    def _next_message(self) -> ShardRequest | str:
+        payload = self.read(Inbound(self.stream, limit_bytes=MAX_MESSAGE_BYTES))
+        message: ShardRequest | str = unpack(payload, SHARD_REQUEST)
+        return message
+
+    def more_hosts(self) -> Iterator[str]:
+        while self.stream.rest(0):
+            if not isinstance(address := self._next_message(), str):
+                raise CorruptFrame("a request came before the last was answered")
+            yield address
 
     def await_link(self) -> None:
         """From now on, silence is the link's doing."""
@@ -167,56 +177,54 @@ class Receiver:
             with piece(), confined_to(source.cores):
                 self._receive(connection, request, staged)
         else:
-            sources: list[Source] = (
-                [FileSource(source.slices, shard, connection.keep_alive)]
-                if isinstance(source, FromFiles)
-                else [
-                    HostSource(address, shard, self._secret, self._idle if source.keeps_connections else None)
-                    for address in source.addresses
-                ]
-            )
             download = Download(request, self._staging(shard), connection.arrived.append, piece)
-            download.run(sources, connection.keep_alive)
+            if isinstance(source, FromFiles):
+                download.run([FileSource(source.slices, shard, connection.keep_alive)], connection.keep_alive)
+            else:
+                idle = self._idle if source.keeps_connections else None
+                host = partial(HostSource, shard=shard, secret=self._secret, idle=idle, dial_s=source.dial_s)
+                download.run(
+                    [*map(host, source.addresses)],
+                    connection.keep_alive,
+                    lambda: map(host, connection.more_hosts()),
+                )
             return connection.report(True, sorted(download.failed), sorted(download.busy))
         connection.report(final=True)
 
-    def _staging(self, shard: Shard) -> Staged:
-        return self._stage(shard, lambda: Staged.empty(shard, self._memory, self._cache))
-
-    def _stage(self, shard: Shard, make: Callable[[], Staged]) -> Staged:
+    def _staging(self, shard: Shard, whole: Staged | None = None) -> Staged:
+        """`whole` takes the place of anything that has come so far."""
         with self._lock:
             if shard.transfer in self._discarded:
                 raise ChannelError("the push was given up")
-            if shard.transfer not in self._staged:
-                self._staged[shard.transfer] = make()
+            if whole or shard.transfer not in self._staged:
+                self._staged[shard.transfer] = whole or Staged.empty(shard, self._memory, self._cache)
             return self._staged[shard.transfer]
 
     def _receive(self, connection: _Connection, request: ShardRequest, staged: Staged) -> None:
         """Bytes that fail their checksum were damaged on the link. Those that then fail their digest were
         changed in the controller after it named them."""
         stream, watch = connection.stream, connection.keep_alive
-        if request.shard.name:
-            claimed = [index for index in request.chunks if staged.await_claim(index, watch)]
-            if claimed == request.chunks:
-                into = [staged.writable(claimed[0], len(claimed), watch)]
+        summed = 0
+        if not request.shard.name:
+            summed = receive_chunks(
+                stream, [staged.writable(request.chunks[0], len(request.chunks), watch)], watch
+            )
+        # One by one, so that each is checked while it is in the cache, and other hosts can have it at once.
+        for index, digest in zip(request.chunks, request.digests, strict=False):
+            is_own = staged.await_claim(index, watch)
+            into = staged.writable(index, 1, watch) if is_own else staged.scratch(index)
+            summed = receive_chunks(stream, [into], watch, summed)
+            if not is_own or digest_of([into]) == digest:
+                staged.add([index] * is_own)
+                connection.arrived.append(index)
             else:
-                into = [
-                    staged.writable(i, 1, watch) if i in claimed else staged.scratch(i)
-                    for i in request.chunks
-                ]
-        else:
-            into = [staged.writable(request.chunks[0], len(request.chunks), watch)]
-        summed = receive_chunks(stream, into, watch)
+                staged.give_up(index)
         expected = connection.read(Inbound(stream, memoryview(bytearray(CHECKSUM_BYTES)), 0))
         if summed != int.from_bytes(expected, "little"):
             raise CorruptFrame("a chunk fails its checksum")
-        chunks = (
-            staged.matching(request.chunks, request.digests, 1, watch)
-            if request.shard.name
-            else request.chunks
-        )
-        staged.add(chunks)
-        connection.arrived += chunks
+        if not request.shard.name:
+            staged.add(request.chunks)
+            connection.arrived += request.chunks
 
     def _take_from_cache(self, connection: _Connection, request: ShardRequest, piece: Piece) -> None:
         """If the cache lacks the shard, this starts a new entry, for which other hosts can then wait."""
@@ -229,7 +237,8 @@ class Receiver:
                 and len(found.matching(request.chunks, request.digests, request.threads, watch, piece))
                 == len(request.chunks)
             ):
-                self._stage(shard, lambda: found)
+                found.add(range(chunk_count(shard.size_bytes)))
+                self._staging(shard, found)
                 if shard.keep:  # The entry may be there only for as long as another push lasts.
                     self._cache.tell(KEEP, shard.name, fd)
                 connection.arrived += request.chunks

@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import os
 import queue
+import resource
 import threading
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from oarlock._os.locks import interruptible
 
 _SHARED, _IDLE = 128, 80
 """Of the process: past the first number each further push gets only one, and the second stay open."""
+_MOST_SHARED, _DESCRIPTORS_EACH = 1024, 8
 _PUSHES = 64
 """Of one generation at a time. More wait."""
 _LOOK_S = 0.25
@@ -83,8 +85,8 @@ class ConnectionPool:
             if len(pushing) >= _PUSHES and thread not in pushing:
                 return False
             # Half of what is free, so that later pushes narrow by degrees.
-            free = _SHARED - sum(share.connections for share in shares)
-            _shares[key] = _Share(self, thread, max(1, min(wanted, free // 2)))
+            free = _shared() - sum(share.connections for share in shares)
+            _shares[key] = _Share(self, thread, max(1, min(wanted, _SHARED // 2, free // 2)))
             self._waiting.discard(key)
             return True
 
@@ -104,6 +106,11 @@ class ConnectionPool:
     def close(self) -> None:
         """The generation must have ended, so that no more connections are kept."""
         _close([connection for connection, (pool, _) in _idle.copy().items() if pool is self])
+
+
+def _shared() -> int:
+    """More where descriptors are plenty, since each of many replicas that load at once needs its own."""
+    return max(_SHARED, min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _DESCRIPTORS_EACH, _MOST_SHARED))
 
 
 def _close(connections: list[ByteStream]) -> None:

@@ -14,21 +14,23 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from oarlock._codec.values import Serialized
+from oarlock._controller.transfer.crowds import Member
 from oarlock._io.handshake import split_address
 from oarlock._protocol.shard_cache import CHUNK_BYTES, chunk_count
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.transfer import Arrived, Shard, ShardRequest, Source
+from oarlock._protocol.transfer import Arrived, FromCache, Shard, ShardRequest, Source
 
 _SWARM_HOSTS = 48
 """The controller holds a connection to each. Further hosts wait for the next round."""
 _SEEDED_HOSTS, _MOST_PEERS, _READERS_A_HOLDER = 16, 8, 4
-_STREAMS_A_PAIR, _STREAMS_A_HOST = 8, 16
+_STREAMS_A_PAIR, _STREAMS_A_HOST, _CROWD_SHARE = 8, 16, 4
 """One TCP stream does not fill a real link. Within a machine, more only push each other out of the cache."""
 
 
 @dataclass(eq=False)
 class Value:
-    serialized: Serialized
+    serialized: Serialized | None
+    """None if only hosts have it."""
     ranks: list[int]
     shard: Shard
     digests: list[bytes] = field(default_factory=list)
@@ -38,6 +40,21 @@ class Value:
     """Those that were supplying it when a review stopped the last round."""
     is_repeat: bool = False
     """An earlier push named it, so the controller may no longer be able to send it."""
+    member: Member | None = None
+
+    @property
+    def is_lazy(self) -> bool:
+        return bool(self.serialized and self.serialized.lazy)
+
+    @property
+    def pushes(self) -> int:
+        """Of this process, that want it now."""
+        return self.member.pushes if self.member else 1
+
+    def drop_slow(self, hosts: Iterable[str]) -> None:
+        self.failed_hosts.update(hosts)
+        if self.member:
+            self.member.is_alone = True
 
 
 class Target:
@@ -50,13 +67,23 @@ class Target:
         self.found_busy = False
 
     def request(self, source: Source, chunks: list[int], threads: int = 1) -> ShardRequest:
+        if isinstance(source, FromCache):  # That copy takes the place of all that the worker has.
+            chunks = [*range(self.chunk_count)]
         digests = [self.value.digests[index] for index in chunks] if self.value.digests else []
         return ShardRequest(self.value.shard, source, chunks, digests, threads)
+
+    def is_filler(self) -> bool:
+        """Makes it so, unless another push is fetching the value for this host."""
+        return not self.value.member or self.value.member.fills(self.host, self.missing)
 
     def hear(self, answer: Arrived) -> None:
         self.missing.difference_update(answer.chunks)
         self.value.failed_hosts.update(answer.failed)
         self.found_busy |= bool(answer.busy)
+
+    @property
+    def can_be_sent_to(self) -> bool:
+        return bool(self.missing and self.value.serialized)
 
     @property
     def arrived_bytes(self) -> int:
@@ -83,11 +110,13 @@ class Send(NamedTuple):
 class Round:
     sends: list[Send] = field(default_factory=list)
     reads: dict[Target, list[str]] = field(default_factory=dict)
-    """The hosts from which each target reads."""
+    """The hosts from which each target reads. One in a crowd may have none yet."""
+    is_seeding: bool = False
+    """Its sends leave out the chunks that other pushes of their crowds have taken."""
 
     @classmethod
     def direct(cls, targets: Iterable[Target]) -> Round:
-        return cls([Send([target], set(target.missing)) for target in targets if target.missing])
+        return cls([Send([target], set(target.missing)) for target in targets if target.can_be_sent_to])
 
     def add(self, targets: list[Target], found: Sequence[Holder], wait_for_busy: bool) -> None:
         """Plans for one value. `targets` are those that fetch it for their hosts."""
@@ -95,25 +124,45 @@ class Round:
         swarm = [target for target in needy if target.host not in value.failed_hosts]
         # Once the push is under way, a host that seems to be receiving the shard may be one of these.
         fresh = not any(target.arrived_bytes for target in needy)
-        holders = [Holder(target.host) for target in targets if not target.missing]
-        holders += [each for each in found if each.whole or fresh or each.address in value.interrupted_hosts]
-        holders = [holder for holder in holders if holder.address not in value.failed_hosts]
-        ready = [holder.address for holder in holders if not holder.busy]
-        if holders and not ready and wait_for_busy:
+        line = value.member.line() if value.member and not value.member.is_alone else {}
+        whole = [target.host for target in targets if not target.missing]
+        whole += [host for host, missing in line.items() if not missing]
+        holders = {host: Holder(host) for host in whole}
+        for each in found:
+            is_useful = each.address not in line and (fresh or each.address in value.interrupted_hosts)
+            if each.whole or is_useful:
+                holders.setdefault(each.address, each)
+        holders = {host: each for host, each in holders.items() if host not in value.failed_hosts}
+        ready, hosts = (
+            [host for host, each in holders.items() if not each.busy],
+            [each.host for each in swarm],
+        )
+        is_waiting = bool(holders and not ready and wait_for_busy)
+        if is_waiting and not any(n < needy[0].chunk_count for host, n in line.items() if host not in hosts):
             return
         if not value.shard.shared or not (ready or swarm):
-            return self.sends.extend(Round.direct(target for target in targets if target.missing).sends)
-        if not ready and (chunks := unseen(swarm)):
-            self.sends.append(Send(swarm[:_SEEDED_HOSTS], chunks))
-        hosts = [target.host for target in swarm]
+            return self.sends.extend(Round.direct(targets).sends)
+        if not (ready or is_waiting) and value.serialized:
+            chunks = {*filter(value.member.is_free, unseen(swarm))} if value.member else unseen(swarm)
+            self.sends += [Send(swarm[:_SEEDED_HOSTS], chunks)] * bool(chunks)
+        readers = [host for host, missing in line.items() if missing and host not in value.failed_hosts]
+        readers += [host for host in hosts if host not in readers]
         for target in needy:
             if target in swarm:
-                at = swarm.index(target)
-                sources = _holders_for(ready, len(swarm), at) + _peers(hosts, at, target.chunk_count)
+                sources = _holders_for(ready, len(readers), readers.index(target.host))
+                sources += _peers(hosts, swarm.index(target), target.chunk_count)
             else:
                 sources = [*ready, *hosts][:_MOST_PEERS]
-            if sources:
-                self.reads[target] = sources
+            self.reads[target] = sources
+            if not (self.meet_neighbours(target) or sources or (value.member and value.serialized)):
+                del self.reads[target]
+
+    def meet_neighbours(self, target: Target) -> list[str]:
+        """Adds to its sources those of its crowd that are new, and returns them."""
+        value, known = target.value, self.reads[target]
+        near = value.member.neighbours(target.host, value.failed_hosts) if value.member else []
+        known += (new := [host for host in near if host not in known])
+        return new
 
     @property
     def has_unsent(self) -> bool:
@@ -139,11 +188,15 @@ class Round:
         """How many connections each reader opens to each of its sources."""
         most = _STREAMS_A_PAIR if is_far else 1
         readers = Counter(host for sources in self.reads.values() for host in sources)
-        return {
-            target: max(1, min(most, target.chunk_count // len(sources), _STREAMS_A_HOST // crowd))
-            for target, sources in self.reads.items()
-            for crowd in [max(len(sources), *map(readers.__getitem__, sources))]
-        }
+        streams = {}
+        for target, sources in self.reads.items():
+            crowd = max(len(sources), 1, *map(readers.__getitem__, sources))
+            if target.value.pushes > 1 or not sources:  # Other sessions' hosts read from the same ones.
+                crowd = _CROWD_SHARE * sum(each.host == target.host for each in self.reads)
+            streams[target] = max(
+                1, min(most, target.chunk_count // (len(sources) or 1), _STREAMS_A_HOST // crowd)
+            )
+        return streams
 
 
 def slow_values(rates: dict[Value, float], own_rate: float) -> list[Value]:

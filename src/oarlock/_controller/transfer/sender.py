@@ -107,6 +107,11 @@ class Exchange:
         stream, self._stream = self._stream, None
         self._pool.keep(self._rank, stream)
 
+    def add_source(self, address: str) -> None:
+        """For a request to read from hosts. Call it from `hear`."""
+        assert self._stream
+        send_chunks(self._stream, [pack(address)], lambda _: self._look())
+
     def close(self) -> None:
         if self._stream:
             self._stream.close()
