@@ -29,7 +29,7 @@ def test_each_chunk_has_one_taker_and_reaches_every_member_that_has_not_failed(c
     missing = {host: set(range(chunks)) for host in hosts}
     for host, member in members.items():
         assert member.fills(host, missing[host])
-        member.line_up(host)
+        member.line_up(host, chunks)
     takers = [
         [host for host in random.sample(hosts, count) if members[host].take(at)] for at in range(chunks)
     ]

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 import os
+import sys
 from array import array
 from collections.abc import Callable, Mapping
 
@@ -100,6 +101,11 @@ class SliceReader(LazyArray):
             if self._part.stored_dtype == "float8_e8m0fnu" and not converted.all():
                 raise ValueError(f"{self._part.path} has a scale that is too small for {self.dtype}")
         return converted
+
+
+def maker() -> str:
+    """Processes that agree on this make the same bytes of the same slices."""
+    return f"{sys.version_info[:2]} {np.__version__}"
 
 
 def lazy_arrays(

@@ -113,6 +113,12 @@ class ShardCache:
                 holdings.whole.append(name)
             elif entry and entry.grew_at_s > recent_s:
                 holdings.receiving.append(name)
+        sizes = {name.partition(":")[0] for name in names if ":" in name}
+        for entry in (*self._kept.values(), *self._offered.values()) if sizes else ():
+            if str(entry.size_bytes) in sizes and entry.is_whole:
+                holdings.whole += {entry.sketch}.intersection(names)
+            elif str(entry.size_bytes) in sizes and entry.grew_at_s > recent_s:
+                holdings.receiving += [name for name in names if name.startswith(f"{entry.size_bytes}:")]
         return holdings
 
     def _best(self, name: str) -> Entry | None:

@@ -13,7 +13,7 @@ import contextlib
 import os
 import time
 from collections.abc import Callable
-from functools import partial
+from functools import cached_property, partial
 
 from oarlock._compat.finalizers import Finalizer
 from oarlock._host.processes import fork_helper
@@ -38,6 +38,8 @@ from oarlock._protocol.shard_cache import (
     Read,
     chunk_bounds,
     chunk_count,
+    sketch_bounds,
+    sketch_of,
 )
 from oarlock.errors import ChannelError
 
@@ -68,6 +70,11 @@ class Entry:
     @property
     def fills_its_file(self) -> bool:
         return os.fstat(self.fd).st_size == self.size_bytes and is_sealed(self.fd)
+
+    @cached_property
+    def sketch(self) -> str:
+        start, stop = sketch_bounds(self.size_bytes)
+        return sketch_of(self.size_bytes, os.pread(self.fd, stop - start, self.start + start))
 
     def add(self, indexes: bytes) -> None:
         self.chunks += indexes

@@ -20,7 +20,7 @@ CHUNK_BYTES = 2 << 20
 """One huge page, so that two threads never fault in the same one."""
 CHUNK_INDEX = struct.Struct("<I")
 """Also a count of them."""
-DIGEST_BYTES = 16
+DIGEST_BYTES, _SKETCH_BYTES = 16, 64 << 10
 
 FIND, FILL, KEEP, DROP, OFFER = "find", "fill", "keep", "drop", "offer"
 """Routes of a worker's messages to its own agent. The body is a shard's name, and the descriptors are:
@@ -95,6 +95,15 @@ def digest_of(buffers: Sequence[Any]) -> bytes:
     for buffer in buffers:
         state.update(buffer)
     return state.digest()
+
+
+def sketch_bounds(size_bytes: int) -> tuple[int, int]:
+    return size_bytes // 2, min(size_bytes // 2 + _SKETCH_BYTES, size_bytes)
+
+
+def sketch_of(size_bytes: int, sample: bytes | memoryview) -> str:
+    """Stands for a name in a `Lookup`, and finds the shards that have that size and `sketch_bounds`."""
+    return f"{size_bytes}:{digest_of([sample]).hex()}"
 
 
 def name_of(digests: list[bytes]) -> str:

@@ -11,7 +11,8 @@ import math
 
 from msgspec import Struct
 
-from oarlock._codec.tensor_slices import TensorSlice
+from oarlock._codec.file_scans import Finding, Scan
+from oarlock._codec.tensor_slices import FileVersion, TensorSlice
 from oarlock._io.frames import decoder_for
 
 ROUTE = "transfer"
@@ -26,7 +27,7 @@ class Shard(Struct, array_like=True):
     transfer: int
     size_bytes: int
     name: str = ""
-    """A hash of its chunks' digests. Empty if the controller is the only possible source."""
+    """A hash of its chunks' digests. Empty until that is known, or if the controller is the only source."""
     shared: bool = False
     """It arrives in the host's cache, where the host's other workers and other hosts can find it."""
     keep: bool = False
@@ -43,6 +44,33 @@ class FromFiles(Struct, tag=True):
     """The host's own copy of a checkpoint. The shard is the canonical serialization of these arrays."""
 
     slices: dict[str, TensorSlice]
+
+
+class MarkedFile(Struct, array_like=True):
+    encoded_path: bytes
+    version: FileVersion
+    mark: int
+
+
+class FromSameFiles(Struct, tag=True):
+    """The controller's own files, if the host has those. The worker then gives the shard's digests."""
+
+    slices: dict[str, TensorSlice]
+    links: dict[bytes, bytes]
+    """Where the slices' paths led, for the controller."""
+    files: list[MarkedFile]
+    """None if they could not all be marked."""
+    scans: list[Scan]
+    maker: str
+    stores: bool
+    """Otherwise it only hashes."""
+
+
+class Surveyed(Struct, array_like=True):
+    has_files: bool = False
+    """Be they the controller's, or copies."""
+    digests: dict[int, bytes] = {}
+    findings: list[tuple[Scan, Finding]] = []
 
 
 class FromHosts(Struct, tag=True):
@@ -66,7 +94,7 @@ class FromController(Struct, tag=True):
     """Both ends run on these meanwhile, if any."""
 
 
-Source = FromCache | FromFiles | FromHosts | FromController
+Source = FromCache | FromFiles | FromSameFiles | FromHosts | FromController
 
 
 class ShardRequest(Struct, array_like=True):
@@ -74,7 +102,7 @@ class ShardRequest(Struct, array_like=True):
     source: Source
     chunks: list[int]
     digests: list[bytes]
-    """One for each of `chunks`, if the shard has a name."""
+    """One for each of `chunks`, if the shard has a name or will get one."""
     threads: int = 1
     """For each host, if there are several."""
     gives_way: bool = False
@@ -94,6 +122,7 @@ class Arrived(Struct, array_like=True):
     """Hosts that had too many readers, and may be asked again."""
     exhausted: str = ""
     """If set, the worker has no room for the push and will hang up. It names the limit."""
+    surveyed: Surveyed | None = None
 
 
 SHARD_REQUEST, ARRIVED = decoder_for(ShardRequest | str), decoder_for(Arrived)

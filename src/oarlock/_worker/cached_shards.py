@@ -10,7 +10,7 @@ import contextlib
 import os
 import select
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from weakref import WeakSet
 
 from oarlock._compat.finalizers import Finalizer
@@ -85,16 +85,23 @@ class NewEntry:
         if shard.lasts and shard.size_bytes >= _LASTING_BYTES and len(_lasting) < _MOST_LASTING:
             _lasting.add(self.pages)
         Finalizer(self.pages if self.pages in _lasting else self, self._reports.close)
-        with contextlib.closing(theirs):
-            cache.tell(FILL, shard.name, self._fd, theirs.read_fd)
+        self._hang_up, self._theirs, self.is_named = Finalizer(self, theirs.close), theirs, False
+        self.take_name(shard)
+
+    def take_name(self, shard: Shard) -> None:
+        """The agent hears of it only once it has one."""
+        if shard.name and not self.is_named:
+            self._cache.tell(FILL, shard.name, self._fd, self._theirs.read_fd)
+            self._hang_up()
+            self._shard, self.is_named = shard, True
 
     def prepare(self, chunk: int) -> None:
         """Call it before writing a chunk, which loses what that held. It is slow when memory is short."""
         self.pages.enlarge(*chunk_bounds(self._shard.size_bytes, chunk))
 
-    def report(self, chunk: int) -> None:
+    def report(self, chunks: Iterable[int]) -> None:
         with contextlib.suppress(ChannelError):  # The agent has died, or has not taken the entry.
-            self._reports.write([CHUNK_INDEX.pack(chunk)])
+            self._reports.write([b"".join(map(CHUNK_INDEX.pack, chunks))])
 
     def seal(self) -> None:
         """Call it when every chunk is in, and before reporting the last."""

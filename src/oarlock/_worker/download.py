@@ -18,7 +18,7 @@ from oarlock._health.bulk_work import Piece
 from oarlock._io.byte_stream import SLICE_S, Watch
 from oarlock._os.threads import start_thread
 from oarlock._protocol.shard_cache import SourceBusy, digest_of
-from oarlock._protocol.transfer import FromHosts, ShardRequest
+from oarlock._protocol.transfer import FromHosts, FromSameFiles, ShardRequest
 from oarlock._worker.shard_sources import Reader, Source
 from oarlock._worker.staging import Staged
 from oarlock.errors import ChannelError, ChannelTimeout, OarlockError, ResourceExhausted
@@ -32,7 +32,7 @@ _TOLERATED_MISMATCHES = 2
 """For a thread, beyond one for each match. A file may differ from the controller's in only a few places."""
 
 
-class _Silence:
+class Silence:
     """Counts only time in which this process ran, so that its own wait for the GIL is held against nobody."""
 
     def __init__(self) -> None:
@@ -56,6 +56,9 @@ class Download:
     ) -> None:
         self._staged, self._on_chunk, self._threads_a_source = staged, on_chunk, fetch.threads
         self._digests, self._piece = dict(zip(fetch.chunks, fetch.digests, strict=True)), piece
+        self._learns = isinstance(fetch.source, FromSameFiles)
+        self.learned: dict[int, bytes] = {}
+        """The digests of chunks that came from the controller's own files."""
         self._claimed: dict[threading.Lock, int] = {}
         """By the lock that a thread holds while it touches the shard."""
         self._stopped = self._moved = False
@@ -69,7 +72,7 @@ class Download:
     ) -> None:
         """Returns when the shard is complete, time is up, or its sources have given what they will."""
         locks, threads = list[threading.Lock](), list[threading.Thread]()
-        silence, whole, missing = _Silence(), _Silence(), len(self._staged.missing)
+        silence, whole, missing = Silence(), Silence(), len(self._staged.missing)
 
         def start(new: list[Source]) -> None:
             with contextlib.suppress(ResourceExhausted):  # With none at all, the controller sends the shard.
@@ -92,7 +95,7 @@ class Download:
                     self._give_up(writing)
 
     def _work(self, source: Source, writing: threading.Lock) -> None:
-        silence, chunk_time = _Silence(), _Silence()
+        silence, chunk_time = Silence(), Silence()
         reader: Reader | None = None
 
         def on_slice(moved: bool) -> None:
@@ -153,7 +156,10 @@ class Download:
             with writing:
                 self._check()
                 write(into := self._staged.writable(index))
-                if matched := digest_of([into]) == self._digests[index]:
+                digest = digest_of([into])
+                if self._learns:
+                    self.learned[index] = digest
+                if matched := self._learns or digest == self._digests[index]:
                     del self._claimed[writing]
                     self._on_chunk(index)
                     self._staged.add([index])

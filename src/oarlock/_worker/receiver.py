@@ -36,8 +36,10 @@ from oarlock._protocol.transfer import (
     FromCache,
     FromController,
     FromFiles,
+    FromSameFiles,
     Shard,
     ShardRequest,
+    Surveyed,
 )
 from oarlock._worker import saving
 from oarlock._worker.cached_shards import CacheClient
@@ -45,6 +47,7 @@ from oarlock._worker.download import Download
 from oarlock._worker.shard_memory import Memory
 from oarlock._worker.shard_sources import FileSource, HostSource
 from oarlock._worker.staging import Staged
+from oarlock._worker.survey import Survey, Unstored
 from oarlock.errors import ChannelError, CorruptFrame, ResourceExhausted, SessionEnded
 
 _REPORT_S = _LINGER_S = 0.1
@@ -92,13 +95,19 @@ class _Connection:
         self._in_hand.setdefault(self.stream, time.monotonic())
         return payload
 
-    def report(self, final: bool = False, failed: Sequence[str] = (), busy: Sequence[str] = ()) -> None:
+    def report(
+        self,
+        final: bool = False,
+        failed: Sequence[str] = (),
+        busy: Sequence[str] = (),
+        surveyed: Surveyed | None = None,
+    ) -> None:
         chunks = [self.arrived.popleft() for _ in range(len(self.arrived))]
         write_frame(
             self.stream,
             MESSAGE,
             0,
-            msgspec.msgpack.encode(Arrived(chunks, final, [*failed], [*busy])),
+            msgspec.msgpack.encode(Arrived(chunks, final, [*failed], [*busy], surveyed=surveyed)),
             self.await_link,
         )
         self._in_hand[self.stream] = self._reported_at_s = time.monotonic()
@@ -176,10 +185,14 @@ class Receiver:
             staged = self._staging(shard)
             with piece(), confined_to(source.cores):
                 self._receive(connection, request, staged)
+        elif isinstance(source, FromSameFiles):
+            return connection.report(True, surveyed=self._survey(connection, request, source, piece))
         else:
             download = Download(request, self._staging(shard), connection.arrived.append, piece)
             if isinstance(source, FromFiles):
-                download.run([FileSource(source.slices, shard, connection.keep_alive)], connection.keep_alive)
+                download.run(
+                    [FileSource(source.slices, shard, connection.keep_alive, {})], connection.keep_alive
+                )
             else:
                 idle = self._idle if source.keeps_connections else None
                 host = partial(HostSource, shard=shard, secret=self._secret, idle=idle, dial_s=source.dial_s)
@@ -191,6 +204,19 @@ class Receiver:
             return connection.report(True, sorted(download.failed), sorted(download.busy))
         connection.report(final=True)
 
+    def _survey(
+        self, connection: _Connection, request: ShardRequest, source: FromSameFiles, piece: Piece
+    ) -> Surveyed:
+        shard, watch = request.shard, connection.keep_alive
+        if not (survey := Survey(source, request.threads, watch, piece)).run():
+            return survey.result({})
+        if source.stores:
+            download = Download(request, self._staging(shard), connection.arrived.append, piece)
+        else:
+            download = Download(request, Unstored(shard.size_bytes), lambda _: None, piece)
+        download.run([FileSource(survey.resolved_slices(), shard, watch, survey.versions)], watch)
+        return survey.result(download.learned)
+
     def _staging(self, shard: Shard, whole: Staged | None = None) -> Staged:
         """`whole` takes the place of anything that has come so far."""
         with self._lock:
@@ -198,14 +224,16 @@ class Receiver:
                 raise ChannelError("the push was given up")
             if whole or shard.transfer not in self._staged:
                 self._staged[shard.transfer] = whole or Staged.empty(shard, self._memory, self._cache)
-            return self._staged[shard.transfer]
+            staged = self._staged[shard.transfer]
+        staged.take_name(shard)
+        return staged
 
     def _receive(self, connection: _Connection, request: ShardRequest, staged: Staged) -> None:
         """Bytes that fail their checksum were damaged on the link. Those that then fail their digest were
         changed in the controller after it named them."""
         stream, watch = connection.stream, connection.keep_alive
         summed = 0
-        if not request.shard.name:
+        if not request.digests:
             summed = receive_chunks(
                 stream, [staged.writable(request.chunks[0], len(request.chunks), watch)], watch
             )
@@ -222,7 +250,7 @@ class Receiver:
         expected = connection.read(Inbound(stream, memoryview(bytearray(CHECKSUM_BYTES)), 0))
         if summed != int.from_bytes(expected, "little"):
             raise CorruptFrame("a chunk fails its checksum")
-        if not request.shard.name:
+        if not request.digests:
             staged.add(request.chunks)
             connection.arrived += request.chunks
 

@@ -6,13 +6,13 @@ import contextlib
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Protocol, TypeAlias
 
 import msgspec
 import numpy as np
 
-from oarlock._codec.tensor_slices import TensorSlice, lazy_arrays
+from oarlock._codec.tensor_slices import FileVersion, TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
 from oarlock._io.byte_stream import SLICE_S, ByteStream, OnProgress, Watch, deadline
 from oarlock._io.chunks import narrow, receive_chunks, send_chunks
@@ -59,9 +59,11 @@ class FileSource:
 
     name = "files"
 
-    def __init__(self, slices: dict[str, TensorSlice], shard: Shard, watch: Watch) -> None:
+    def __init__(
+        self, slices: dict[str, TensorSlice], shard: Shard, watch: Watch, versions: Mapping[str, FileVersion]
+    ) -> None:
         """Very many tensors take seconds, so it calls `watch` as it gets on."""
-        self._serialized = Serialized(lazy_arrays(slices, {}, watch), canonical=True, on_progress=watch)
+        self._serialized = Serialized(lazy_arrays(slices, versions, watch), canonical=True, on_progress=watch)
         self._size_bytes = shard.size_bytes
         self.available = deque(range(chunk_count(shard.size_bytes)))
 

@@ -49,7 +49,7 @@ class Staged:
     """Several threads may fill it, each with chunks that it has claimed. A verified chunk stays claimed."""
 
     def __init__(self, block: memoryview, entry: NewEntry | None = None) -> None:
-        self.block, self._entry = block, entry
+        self.block, self._entry, self._is_sealed = block, entry, False
         self.missing = set(range(chunk_count(len(block))))
         self._claims: dict[int, object] = {}
         self.complete, self._lock = threading.Event(), threading.Lock()
@@ -119,14 +119,22 @@ class Staged:
         for_each_chunk(check, chunks, threads, watch)
         return good
 
+    def take_name(self, shard: Shard) -> None:
+        """Offers what has come of a shard that had no name yet. Nothing else may be arriving."""
+        if self._entry and shard.name and not self._entry.is_named:
+            with self._lock:
+                self._entry.take_name(shard)
+            self.add([index for index in range(chunk_count(len(self.block))) if index not in self.missing])
+
     def add(self, chunks: Sequence[int]) -> None:
         """Records that chunks are in place and verified. After the last, the host's entry is sealed."""
+        entry = self._entry if self._entry and self._entry.is_named else None
         with self._lock:
             self.missing.difference_update(chunks)
-            if not self.missing and not self.complete.is_set():
-                if self._entry:
-                    self._entry.seal()
+            if not self.missing:
+                if entry and not self._is_sealed:
+                    entry.seal()
+                    self._is_sealed = True
                 self.complete.set()
-        if self._entry:
-            for index in chunks:
-                self._entry.report(index)
+        if entry and chunks:
+            entry.report(chunks)

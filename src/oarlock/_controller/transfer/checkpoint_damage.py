@@ -1,73 +1,123 @@
 """Refuses a checkpoint whose download is damaged. The format has no checksums of its own.
 
 A digest that came with a file decides. Without one, the file is judged by signs of an unfinished download.
+Either takes reading all of it, in scans, which workers that have the very same file may make.
 """
 
 from __future__ import annotations
 
 import contextlib
-import hashlib
-from collections import deque
-from collections.abc import Mapping
+import os
+from collections import defaultdict, deque
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
+from oarlock._codec.file_scans import Finding, Scan, scans_for_zeros
 from oarlock._codec.tensor_slices import TensorSlice
-from oarlock._controller.transfer.checkpoint_holes import describe_hole
+from oarlock._controller.transfer.checkpoint_holes import describe_hole, span_of
 from oarlock._controller.transfer.download_records import digests_of, unfinished_download
 from oarlock._controller.transfer.file_reads import Read
+from oarlock._os.limits import naming_limits
 
-_THREADS, _READ_BYTES = 8, 1 << 20
+_T = TypeVar("_T")
+_THREADS = 8
 
 
 class _Abandoned(Exception):
     """Nobody waits for the check any longer."""
 
 
-def refuse_damage(wanted: Mapping[str, Mapping[str, TensorSlice]], read: Read) -> None:
-    """`wanted` has the tensors that will be loaded, by file. Raises `ValueError` or `OSError`."""
-    check = _Check(wanted)
-    try:
-        read(check.run, min(len(wanted), _THREADS) or 1)
-    finally:
-        check.is_abandoned = True
+class DamageCheck:
+    """For one thread at a time. Its methods raise `ValueError`, `OSError` or `ResourceExhausted`."""
 
+    def __init__(self, wanted: Mapping[str, TensorSlice], links: Mapping[str, str], read: Read) -> None:
+        """`wanted` has resolved paths, and `links` the given ones, beside which digests lie."""
+        self._by_file = defaultdict[str, dict[str, TensorSlice]](dict)
+        for name, whole in wanted.items():
+            self._by_file[whole.path][name] = whole
+        self._links = {real: link for real, link in links.items() if real in self._by_file and link != real}
+        self.read, self._has_passed, self._is_abandoned = read, False, False
+        self.findings: dict[Scan, Finding] = {}
 
-class _Check:
-    def __init__(self, wanted: Mapping[str, Mapping[str, TensorSlice]]) -> None:
-        self._wanted, self._remaining, self.is_abandoned = wanted, deque(wanted), False
+    def scans(self) -> list[Scan]:
+        """Those that it expects to need."""
+        scans: list[Scan] = []
+        self._for_each([*self._by_file], lambda real: scans.extend(self._scans_of(real)))
+        return sorted(scans, key=lambda scan: (scan.encoded_path, scan.span or ()))
 
-    def run(self) -> None:
-        """Several threads may call it at once."""
-        while not self.is_abandoned:
+    def require(self) -> None:
+        """Makes the scans that have no findings yet, and judges the files, unless they have passed."""
+        while not self._has_passed:
             try:
-                path = self._remaining.popleft()
-            except IndexError:
-                return
-            with contextlib.suppress(_Abandoned):
-                self._check(path)
+                self._for_each(self.scans(), self._find)
+                self._for_each([*self._by_file], self._judge)
+                self._has_passed = not self._forget_moved_links()
+            except (OSError, ValueError):
+                if self._is_abandoned or not self._forget_moved_links():
+                    raise
 
-    def _check(self, path: str) -> None:
-        digests = digests_of(Path(path))
+    def _forget_moved_links(self) -> bool:
+        links = self._links.items()
+        if has_moved := bool(links) and self.read(lambda: any(os.path.realpath(b) != a for a, b in links)):
+            self._links = {}
+        return has_moved
+
+    def _for_each(self, items: Sequence[_T], job: Callable[[_T], object]) -> None:
+        remaining, errors = deque(items), list[Exception]()
+
+        def work() -> None:
+            with contextlib.suppress(_Abandoned):
+                while not (errors or self._is_abandoned) and (item := _next(remaining)):
+                    try:
+                        job(item)
+                    except (OSError, ValueError) as error:
+                        errors.append(error)
+
+        with naming_limits("the process that reads a checkpoint"):
+            try:
+                self.read(work, min(len(items), _THREADS) or 1)
+            except BaseException:
+                self._is_abandoned = True
+                raise
+            if errors or self._is_abandoned:
+                raise errors[0] if errors else RuntimeError("the check of this load was given up")
+
+    def _scans_of(self, real: str) -> list[Scan]:
+        path = Path(self._links.get(real, real))
+        if any(each.is_binding for each in digests_of(path)) or unfinished_download(path):
+            return [Scan(os.fsencode(real))] if digests_of(path) else []
+        edges = [edge for tensor in self._by_file[real].values() for edge in span_of(tensor)]
+        return scans_for_zeros(real, min(edges), max(edges))
+
+    def _find(self, scan: Scan) -> Finding:
+        if scan not in self.findings:
+            self.findings[scan] = scan.run(self._stop_if_abandoned)
+        return self.findings[scan]
+
+    def _judge(self, real: str) -> None:
+        digests, sha256 = digests_of(path := Path(self._links.get(real, real))), Scan(os.fsencode(real))
         if binding := next((each for each in digests if each.is_binding), None):
             damage = f"has holes or other damage, since its SHA-256 is not the one in {binding.source}"
-        elif marker := unfinished_download(Path(path)):
+        elif marker := unfinished_download(path):
             damage = f"may have holes, since {marker}"
         else:
-            damage = describe_hole(path, self._wanted[path], self._stop_if_abandoned)
-        if damage and not (digests and self._sha256(path) in {each.sha256 for each in digests}):
+            found = map(self._find, self._scans_of(real))
+            blocks = [run for each in found if isinstance(each, list) for run in each]
+            damage = describe_hole(real, self._by_file[real], blocks)
+        if damage and not (digests and self._find(sha256) in [each.sha256 for each in digests]):
             raise ValueError(
                 f"{path} {damage}: download it again. If you know that it is right, "
                 f"put the output of `sha256sum` for it in {path}.sha256"
             )
 
     def _stop_if_abandoned(self) -> None:
-        if self.is_abandoned:
+        if self._is_abandoned:
             raise _Abandoned
 
-    def _sha256(self, path: str) -> str:
-        digest, piece = hashlib.sha256(), memoryview(bytearray(_READ_BYTES))
-        with open(path, "rb", buffering=0) as file:
-            while count := file.readinto(piece):
-                self._stop_if_abandoned()
-                digest.update(piece[:count])
-        return digest.hexdigest()
+
+def _next(items: deque[_T]) -> _T | None:
+    try:
+        return items.popleft()
+    except IndexError:
+        return None

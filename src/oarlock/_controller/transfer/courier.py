@@ -124,7 +124,7 @@ class Courier:
 
     def fetch_on_host(self, targets: Iterable[Target], source: Callable[[Target], Source]) -> None:
         """Has workers fetch what they lack from a source on their own host."""
-        if not (targets := [target for target in targets if target.missing]):
+        if not (targets := [target for target in targets if target.missing or target.is_early]):
             return
         short = all(target.chunk_count <= _SHORT_CHUNKS for target in targets)
         at_once = MOST_REQUESTS if short or self._means.is_far else self.cores()
@@ -167,6 +167,19 @@ class Courier:
         in_turn: Iterable[Job | None] = itertools.chain(*itertools.zip_longest(*jobs))
         depth = min(len(sends), _SHORT_DEPTH) if threads == 1 else 1
         return Batch(filter(None, in_turn), threads, depth, partial(self._senders, sends[0].targets[0].value))
+
+    def early_batch(self, targets: list[Target], may_send: Callable[[Target, int], bool]) -> Batch:
+        """Sends chunks in the order in which they are hashed, for as long as `may_send` says."""
+
+        def send() -> None:
+            for chunk, at in chunks:
+                if not may_send(targets[at], chunk):
+                    return
+                self._send({targets[at]: 0}, [], [chunk]).finish()
+
+        chunks = iter(sorted((chunk, at) for at, target in enumerate(targets) for chunk in target.missing))
+        threads = min(self._senders(targets[0].value), _COPYING_SENDERS) if targets else 0
+        return Batch([send] * threads, threads)
 
     def _core_sets(self, threads: int) -> list[list[int]]:
         """Cores for each sender and its receiver. Left alone, threads that wake each other crowd on a few."""

@@ -61,8 +61,10 @@ class Member:
         filler = self._crowd.fillers[host]
         return 0 if filler is self or filler.is_over else len(filler._missing[host])
 
-    def line_up(self, host: str) -> None:
+    def line_up(self, host: str, chunks: int) -> None:
         """Call it once the host has an entry for the shard, on which others can wait."""
+        for chunk in {*range(chunks)}.difference(self._missing[host]):
+            self._crowd.takers[chunk] = self
         self._crowd.line[host] = self
 
     def line(self) -> dict[str, int]:

@@ -32,6 +32,7 @@ class Batch(NamedTuple):
 
 
 _REPORT_S, _REST_S = 0.1, 0.02
+_SEARCHERS = 32
 
 
 class _Abandoned(Exception):
@@ -90,8 +91,9 @@ class Jobs:
 
             self._work_on(threads, work)
 
-    def run_all(self, threads: int, jobs: Iterable[Job]) -> None:
-        self.run(Batch(jobs, threads))
+    def search(self, jobs: Iterable[Job]) -> None:
+        """For jobs that each ask one host."""
+        self.run(Batch(jobs, _SEARCHERS))
 
     def _work(
         self, queues: list[deque[Job]], depth: int, may_go_on: Callable[[], bool], emptied: threading.Event

@@ -25,14 +25,15 @@ from oarlock._controller.saved.state import Saves
 from oarlock._controller.transfer import routes, shard_names
 from oarlock._controller.transfer.courier import MOST_REQUESTS, Courier, Means
 from oarlock._controller.transfer.crowds import Member
+from oarlock._controller.transfer.first_load import FirstLoad
 from oarlock._controller.transfer.holders import HolderSearch
 from oarlock._controller.transfer.jobs import Batch
 from oarlock._controller.transfer.routes import Holder, Round, Send, Target, Value
 from oarlock._controller.transfer.sender import Exchange
-from oarlock._controller.transfer.shard_names import CheckpointShare
+from oarlock._controller.transfer.shard_names import LARGE_LOAD_BYTES, CheckpointShare
 from oarlock._io.byte_stream import SLICE_S, deadline
 from oarlock._os.cpu_limits import usable_cores
-from oarlock._protocol.shard_cache import chunk_bounds, digest_of, name_of
+from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of, name_of
 from oarlock._protocol.transfer import Arrived, FromCache, FromFiles, FromHosts, Shard
 from oarlock.errors import ResourceExhausted
 
@@ -40,7 +41,6 @@ Progress = Callable[[int, int], object]
 """Gets the bytes that have reached workers, and the total."""
 
 _T = TypeVar("_T")
-_SEARCHERS = 32
 _HASHERS, _COPYING_HASHERS = 6, 8
 """Each takes the GIL between chunks. More only queue for it, and take longer."""
 _SHARING_COST_BYTES, _SWARM_COST_BYTES = 8 << 20, 32 << 20
@@ -128,6 +128,7 @@ class _Push:
         self._jobs, self._targets, self._total_bytes = self._courier.jobs, list[Target](), 0
         self._review_s, self._own_rate = _FIRST_REVIEW_S, 0.0
         self._holders: Mapping[str, list[str]] = {}
+        self._early: dict[int, Target] = {}
 
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
         cost_bytes, planned = 0 if self._pusher.is_far else _SHARING_COST_BYTES, []
@@ -154,6 +155,8 @@ class _Push:
             by_host: dict[object, Target] = {}
             for rank in value.ranks:
                 target = Target(value, rank, self._generation.spec.node_of(rank).address)
+                if early := self._early.pop(rank, None):
+                    target.missing, target.is_early = early.missing, early.value.shard.shared
                 self._targets.append(target)
                 if by_host.setdefault(target.host if value.shard.shared else rank, target) is not target:
                     others.append(target)
@@ -197,7 +200,9 @@ class _Push:
         fetch = self._courier.fetch_on_host
         # Asking also starts each host's entry, so that none is asked for a shard that it has not heard of.
         cached = [
-            each for value, each in firsts.items() if value.shard.lasts or (value.shard.shared and each[1:])
+            each
+            for value, each in firsts.items()
+            if value.shard.lasts or (value.shard.shared and each[1:]) or each[0].is_early
         ]
         fetch(itertools.chain(*cached), lambda _: FromCache())
         shares = {v: v.serialized for v in firsts if isinstance(v.serialized, CheckpointShare)}
@@ -207,7 +212,7 @@ class _Push:
         fetch((each for v in old for each in firsts[v]), lambda t: FromFiles(shares[t.value].resolved_slices))
         for target in itertools.chain(*firsts.values()):
             if target.value.member:
-                target.value.member.line_up(target.host)
+                target.value.member.line_up(target.host, target.chunk_count)
         self._spread(firsts)
 
     def _waves(self, targets: list[Target]) -> Iterable[Iterable[Target]]:
@@ -227,19 +232,7 @@ class _Push:
             (named if value.shard.shared or isinstance(serialized, CheckpointShare) else plain).append(value)
             if isinstance(serialized, CheckpointShare) and serialized.name:
                 value.digests, value.is_repeat = serialized.digests, True
-        to_name = [value for value in named if not value.is_repeat]
-        size_bytes = sum(value.shard.size_bytes for value in to_name)
-        most = _COPYING_HASHERS if any(value.is_lazy for value in to_name) else _HASHERS
-        threads = min(usable_cores(), most, math.isqrt(size_bytes >> 22) or 1)
-        digests = shard_names.digests_of(
-            [value.serialized for value in to_name if value.serialized],
-            lambda jobs: self._jobs.run(Batch(jobs, threads, most_threads=self._courier.cores)),
-            self._courier.read,
-        )
-        for value, each in zip(to_name, digests, strict=True):
-            value.digests = each
-            if isinstance(value.serialized, CheckpointShare):
-                value.serialized.take_name(each)
+        self._hash([value for value in named if not value.is_repeat])
         by_name: dict[str, Value] = {}
         for value in named:
             value.shard.name = name_of(value.digests)
@@ -247,6 +240,29 @@ class _Push:
                 first.ranks += value.ranks
                 first.shard.shared = True
         return [*plain, *by_name.values()]
+
+    def _hash(self, values: list[Value]) -> None:
+        size_bytes = sum(value.shard.size_bytes for value in values)
+        most = _COPYING_HASHERS if any(value.is_lazy for value in values) else _HASHERS
+        threads, run = min(usable_cores(), most, math.isqrt(size_bytes >> 22) or 1), self._jobs.run
+        shares = {v: v.serialized for v in values if isinstance(v.serialized, CheckpointShare)}
+        for value in values:
+            value.digests = [b""] * chunk_count(value.shard.size_bytes)
+        if (
+            first := shares
+            and size_bytes >= LARGE_LOAD_BYTES
+            and FirstLoad(self._pusher, self._courier, shares)
+        ):
+            self._early = {target.rank: target for target in first.targets}
+            first.survey(self._pusher.holders)
+        shard_names.digests_of(
+            [value.serialized for value in values if value.serialized],
+            [value.digests for value in values],
+            lambda jobs: (first.hash_rest if first else run)(Batch(jobs, threads, 1, self._courier.cores)),
+            self._courier.read,
+        )
+        for value, share in shares.items():
+            share.take_name(value.digests)
 
     def _spread(self, firsts: dict[Value, list[Target]]) -> None:
         """Gets each value to its hosts, in rounds. A round plans again for whatever the last one left."""
@@ -284,7 +300,7 @@ class _Push:
         size_bytes = sum(value.shard.size_bytes for value in values)
         if size_bytes < _SEARCH_BYTES and not any(value.is_repeat for value in values):
             return {}
-        wanted, run = {value.shard.name: value for value in values}, partial(self._jobs.run_all, _SEARCHERS)
+        wanted, run = {value.shard.name: value for value in values}, self._jobs.search
         is_at_hand = cache(lambda name: self._is_at_hand(wanted[name]))
         found = self._pusher.holders.find([*wanted], size_bytes, self._jobs.check, run, is_at_hand)
         for name in wanted.keys() & self._holders.keys():
@@ -395,4 +411,6 @@ class _Push:
 
     def _report(self) -> None:
         if self._progress:
-            self._progress(sum(target.arrived_bytes for target in self._targets), self._total_bytes)
+            self._progress(
+                sum(each.arrived_bytes for each in (*self._targets, *self._early.values())), self._total_bytes
+            )

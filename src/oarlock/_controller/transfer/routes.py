@@ -18,7 +18,7 @@ from oarlock._controller.transfer.crowds import Member
 from oarlock._io.handshake import split_address
 from oarlock._protocol.shard_cache import CHUNK_BYTES, chunk_count
 from oarlock._protocol.spec import Spec
-from oarlock._protocol.transfer import Arrived, FromCache, Shard, ShardRequest, Source
+from oarlock._protocol.transfer import Arrived, FromCache, Shard, ShardRequest, Source, Surveyed
 
 _SWARM_HOSTS = 48
 """The controller holds a connection to each. Further hosts wait for the next round."""
@@ -64,11 +64,13 @@ class Target:
         self.value, self.rank, self.host = value, rank, host
         self.chunk_count = chunk_count(value.shard.size_bytes)
         self.missing = set(range(self.chunk_count))
-        self.found_busy = False
+        self.found_busy, self.surveyed = False, Surveyed()
+        self.is_early = False
+        """It may have got chunks before the shard had a name, and has yet to hear that."""
 
     def request(self, source: Source, chunks: list[int], threads: int = 1) -> ShardRequest:
         if isinstance(source, FromCache):  # That copy takes the place of all that the worker has.
-            chunks = [*range(self.chunk_count)]
+            chunks, self.is_early = [*range(self.chunk_count)], False
         digests = [self.value.digests[index] for index in chunks] if self.value.digests else []
         return ShardRequest(self.value.shard, source, chunks, digests, threads)
 
@@ -79,6 +81,7 @@ class Target:
     def hear(self, answer: Arrived) -> None:
         self.missing.difference_update(answer.chunks)
         self.value.failed_hosts.update(answer.failed)
+        self.surveyed = answer.surveyed or self.surveyed
         self.found_busy |= bool(answer.busy)
 
     @property

@@ -16,9 +16,12 @@ from msgspec.structs import replace
 
 from oarlock._codec.tensor_slices import FileVersion, TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
+from oarlock._controller.transfer.checkpoint_damage import DamageCheck
 from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of, name_of
 
 _FEW_PIECES = 64
+LARGE_LOAD_BYTES = 64 << 20
+"""A smaller checkpoint is checked and hashed before any of it is sent."""
 
 Run = Callable[[list[Callable[[], None]]], object]
 """Runs jobs, on any threads."""
@@ -33,15 +36,21 @@ class CheckpointShare(Serialized):
     """
 
     def __init__(
-        self, slices: dict[str, TensorSlice], versions: Mapping[str, FileVersion], links: Mapping[str, str]
+        self,
+        slices: dict[str, TensorSlice],
+        versions: Mapping[str, FileVersion],
+        links: Mapping[str, str],
+        damage: DamageCheck | None = None,
     ) -> None:
-        """`links` has other paths of files, for hosts."""
+        """`links` has other paths of files, for hosts. It gets no name until `damage` has passed."""
         super().__init__(lazy_arrays(slices, versions), canonical=True)
         self.slices = self.resolved_slices = slices
+        self.versions, self.damage = versions, damage
+        self.links = {os.fsencode(link): os.fsencode(real) for real, link in links.items() if link != real}
         self.digests, self.name, self._whole = list[bytes](), "", b""
         self.on_named: Callable[[], None] | None = None
         """It may raise."""
-        if any(real != link for real, link in links.items()):
+        if self.links:
             self.slices = {
                 name: replace(part, encoded_path=os.fsencode(links.get(part.path, part.path)))
                 for name, part in slices.items()
@@ -51,10 +60,16 @@ class CheckpointShare(Serialized):
         """Raises `ValueError` if it has another, or as `on_named` does."""
         if self.name and digests != self.digests:
             raise ValueError("a checkpoint changed while it was being read")
+        self._require_sound()
         self.digests, self.name = digests, name_of(digests)
         on_named, self.on_named = self.on_named, None
         if on_named:
             on_named()
+
+    def _require_sound(self) -> None:
+        if self.damage:
+            self.damage.require()
+        self.damage = None  # It refers to a session.
 
     def hash_here(self, read: Callable[[int, int], memoryview]) -> None:
         """For a share that is not pushed. `read` gives a range of its bytes."""
@@ -64,6 +79,7 @@ class CheckpointShare(Serialized):
     def whole(self) -> bytes:
         """For one that travels in its command. No host keeps that, so this does."""
         if not self._whole:
+            self._require_sound()
             whole = super().whole()
             if self.name or self.on_named:
                 self.hash_here(lambda start, stop: memoryview(whole)[start:stop])
@@ -74,19 +90,17 @@ class CheckpointShare(Serialized):
         return [memoryview(self._whole)[start:stop]] if self._whole else super().pieces(start, stop)
 
 
-def digests_of(values: Sequence[Serialized], run: Run, read: Read) -> list[list[bytes]]:
-    """The digest of each chunk of each value. Raises what reading them does."""
-    digests = [[b""] * chunk_count(value.size_bytes) for value in values]
+def digests_of(values: Sequence[Serialized], digests: list[list[bytes]], run: Run, read: Read) -> None:
+    """Fills in those that are empty, of each chunk of each value. Raises what reading them does."""
 
     def hash_run(first: int, at: int, chunks: Iterable[list[Any]]) -> None:
         # Hashing each of many small arrays would hand the GIL over for each.
         made = [digest_of(p if len(p) <= _FEW_PIECES else [b"".join(p)]) for p in chunks]
         digests[at][first : first + len(made)] = made
 
-    runs = [(i, at, chunks) for at, v in enumerate(values) for i, chunks in _runs(v)]
+    runs = [(i, at, chunks) for at, v in enumerate(values) for i, chunks in _runs(v) if not digests[at][i]]
     # Across values first: slices of one checkpoint then read the same part of its files at the same time.
     run([partial(read, values[at], partial(hash_run, i, at, chunks)) for i, at, chunks in sorted(runs)])
-    return digests
 
 
 def _runs(value: Serialized) -> Iterator[tuple[int, Iterable[list[Any]]]]:

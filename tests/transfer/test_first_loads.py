@@ -1,0 +1,206 @@
+"""A large checkpoint is hashed by whoever has the controller's very files, and sent while it is hashed."""
+
+import fcntl
+import os
+import threading
+
+import numpy as np
+import pytest
+from safetensors.numpy import save, save_file
+
+import oarlock
+from oarlock._codec.file_scans import Scan
+from oarlock._codec.tensor_slices import SliceReader
+from oarlock._controller.transfer import checkpoint_damage, checkpoints, push
+from oarlock._controller.transfer.sender import Exchange
+from oarlock._os.file_marks import has_mark, open_marked
+from oarlock._worker import survey
+from tests.support.fleet import until
+from tests.support.sessions import works
+from tests.transfer.faults import lack_files, stall_file_reads
+from tests.transfer.test_right_weights import MIB, download, layers
+from tests.transfer.test_shards import digest, noise
+from tests.transfer.test_shards_kept import entries
+from tests.transfer.test_sources import total
+
+WEIGHTS = noise(24 * MIB).reshape(6, -1)
+
+
+@pytest.fixture(autouse=True)
+def all_are_large(monkeypatch):
+    for module in checkpoints, push:
+        monkeypatch.setattr(module, "LARGE_LOAD_BYTES", MIB)
+
+
+@pytest.fixture
+def file(tmp_path):
+    save_file({"w": WEIGHTS}, path := tmp_path / "model.safetensors")
+    return path
+
+
+@pytest.fixture
+def fleet():
+    with oarlock.local_fleet(2, 1) as started:
+        yield started
+
+
+@pytest.fixture
+def session(fleet):
+    with oarlock.Session(2, hosts=fleet.hosts) as session:
+        yield session
+        works(session)
+
+
+@pytest.fixture
+def read_mib(monkeypatch):
+    """Pops how much the controller has read of tensors, and how many scans it has made."""
+    sizes, scans, read, run = [], [], SliceReader.read, Scan.run
+    monkeypatch.setattr(SliceReader, "read", lambda own, a, b: sizes.append(b - a) or read(own, a, b))
+    monkeypatch.setattr(Scan, "run", lambda *given: scans.append(1) or run(*given))
+    return lambda: (sum(sizes.pop() for _ in [*sizes]) // MIB, sum(scans.pop() for _ in [*scans]))
+
+
+def loads_halves(session, file, axis=1, weights=WEIGHTS, **options):
+    held = session.load_checkpoint(file, {"w": axis}, **options)
+    halves = [{"w": np.ascontiguousarray(half)} for half in np.split(weights, 2, axis)]
+    return session.call(digest, held).gather() == [*map(digest, halves)]
+
+
+def lack_the_folder():
+    lack_files()
+    survey.Survey._look = lambda _: None
+
+
+def have_a_copy(copy):
+    """At the same path, with the same status, as from an image."""
+
+    def read(reader, start, stop):
+        reader._part = survey.replace(reader._part, encoded_path=os.fsencode(copy))
+        reader._version = None
+        return original(reader, start, stop)
+
+    original, SliceReader.read = SliceReader.read, read
+    survey.has_mark = lambda _, mark: has_mark(copy, mark)
+
+
+def test_a_mark_is_seen_only_on_its_own_file_and_while_that_is_open(file, tmp_path):
+    (copy := tmp_path / "copy").write_bytes(file.read_bytes())
+    os.link(file, link := tmp_path / "link")
+    fd, mark = open_marked(file)
+    assert [has_mark(link, mark), has_mark(link, mark + 1), has_mark(copy, mark)] == [True, False, False]
+    with copy.open("rb") as opened:
+        fcntl.lockf(opened, fcntl.LOCK_SH)
+        assert not has_mark(copy, mark)
+    os.close(fd)
+    assert not has_mark(file, mark)
+
+
+@pytest.mark.parametrize("keep", [False, True])
+def test_the_controller_reads_nothing_of_files_that_hosts_share_with_it(session, file, sent, read_mib, keep):
+    assert loads_halves(session, file, keep=keep)
+    assert (sent(), read_mib()) == ({}, (0, 0))
+    with file.open("r+b") as opened:
+        until(lambda: _can_lock(opened))
+
+
+def _can_lock(opened):
+    try:
+        return not fcntl.lockf(opened, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        return False
+
+
+@pytest.mark.parametrize("has_files", [False, True])
+def test_a_kept_load_is_neither_sent_nor_stored_again(fleet, session, file, sent, has_files):
+    if not has_files:
+        session.call(lack_the_folder).gather()
+    assert loads_halves(session, file, keep=True)
+    assert total(sent()) == (0 if has_files else 24)
+    until(lambda: all(len(entries(pid)) == 1 for pid in fleet.pids))
+    session.call(lambda: setattr(oarlock._worker.staging.Staged, "empty", None)).gather()
+    assert loads_halves(session, file, keep=True) and sent() == {}
+
+
+def test_the_names_that_workers_give_are_those_that_the_controller_would(session, file, sent, monkeypatch):
+    assert loads_halves(session, file, keep=True)
+    session.call(lack_the_folder).gather()
+    monkeypatch.setattr(push, "LARGE_LOAD_BYTES", 1 << 40)
+    assert loads_halves(session, file, keep=True) and sent() == {}
+
+
+def test_a_hosts_stale_copy_names_nothing(session, file, tmp_path, sent):
+    (stale := WEIGHTS.copy())[3, -1] ^= 1
+    save_file({"w": stale}, tmp_path / "stale")
+    session.on(1).call(have_a_copy, tmp_path / "stale").get()
+    assert loads_halves(session, file, keep=True)
+    assert sent() == {1: 2}
+
+
+@pytest.mark.parametrize("keep", [False, True])
+@pytest.mark.parametrize("axis", [None, 0])
+def test_chunks_leave_before_the_last_has_been_hashed(session, file, monkeypatch, sent, keep, axis):
+    def read_the_end_late(reader, start, stop):
+        assert stop < reader.shape[0] * reader.shape[1] or has_sent.wait(60)
+        return read(reader, start, stop)
+
+    def noting(exchange, request, pieces=None):
+        start(exchange, request, pieces)
+        pieces and has_sent.set()
+
+    read, start, has_sent = SliceReader.read, Exchange.start, threading.Event()
+    session.call(lack_the_folder).gather()
+    monkeypatch.setattr(SliceReader, "read", read_the_end_late)
+    monkeypatch.setattr(Exchange, "start", noting)
+    held = session.load_checkpoint(file, {"w": axis}, keep=keep)
+    parts = [WEIGHTS] * 2 if axis is None else np.split(WEIGHTS, 2)
+    assert session.call(digest, held).gather() == [digest({"w": part}) for part in parts]
+    assert total(sent()) == 24
+
+
+def test_a_worker_whose_reads_hang_leaves_the_hashing_to_the_controller(session, file, tmp_path):
+    session.on(0).call(stall_file_reads, tmp_path / "back").get()
+    try:
+        assert loads_halves(session, file, keep=True)
+    finally:
+        (tmp_path / "back").touch()
+
+
+@pytest.mark.parametrize("has_files", [False, True])
+@pytest.mark.parametrize("has_digest", [False, True])
+def test_damage_is_refused_whoever_finds_it_and_no_host_keeps_it(
+    fleet, session, tmp_path, has_files, has_digest
+):
+    path, gap = tmp_path / "model.safetensors", (5 * MIB, 5 * MIB + 8192)
+    download(path, save(layers()), gap, "copied")
+    if has_digest:
+        path.with_name(f"{path.name}.sha256").write_text("0" * 64)
+    if not has_files:
+        session.call(lack_the_folder).gather()
+    with pytest.raises(ValueError, match="download it again"):
+        session.load_checkpoint(tmp_path, keep=True)
+    assert not any(map(entries, fleet.pids))
+
+
+def test_an_overflow_that_a_worker_meets_is_raised(session, tmp_path):
+    save_file({"w": np.full((2, MIB), 1e9, "float32")}, tmp_path / "model.safetensors")
+    with pytest.raises(ValueError, match="too large for float16"):
+        session.load_checkpoint(tmp_path, {"w": 0}, dtype="float16")
+
+
+def test_progress_can_cancel_a_load_while_it_is_checked(session, file, monkeypatch):
+    def scan_for_ever(_scan, check):
+        is_scanning.set()
+        while True:
+            check()
+            threading.Event().wait(0.01)
+
+    def cancel(*_):
+        if is_scanning.is_set():
+            raise InterruptedError
+
+    is_scanning = threading.Event()
+    session.call(lack_the_folder).gather()
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(checkpoint_damage.Scan, "run", scan_for_ever)
+        session.load_checkpoint(file, progress=cancel)
+    assert loads_halves(session, file)
