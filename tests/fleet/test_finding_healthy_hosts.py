@@ -101,7 +101,7 @@ def test_workers_need_no_nameserver_to_read_from_a_holder(nameserver, hosts, mon
     with oarlock.Session(1, hosts=[nameserver.host]) as occupant:
         occupant.put(SHARD, keep=True)
         with oarlock.Session(1, hosts=[nameserver.host, hosts[1]]) as session:
-            monkeypatch.setattr(push._Push, "_send", lambda *_: pytest.fail("the controller sent it"))
+            monkeypatch.setattr(push.Courier, "_send", lambda *_: pytest.fail("the controller sent it"))
             assert holds(session, session.put(SHARD, keep=True))
 
 
@@ -175,7 +175,7 @@ def test_a_review_keeps_a_holder_that_is_still_receiving_the_shard(monkeypatch):
 
 def test_a_holder_goes_on_while_the_controller_sends_another_shard(monkeypatch):
     monkeypatch.setattr(push, "_FIRST_REVIEW_S", 0.3)
-    send, sent_to = push._Push._send, set()
+    send, sent_to = push.Courier._send, set()
 
     def send_after_the_holder(self, loads, *rest):
         sent_to.update(target.rank for target in loads)
@@ -189,7 +189,7 @@ def test_a_holder_goes_on_while_the_controller_sends_another_shard(monkeypatch):
             oarlock.Session(2, hosts=[proxy.address, *fleet.hosts[1:]]) as session,
         ):
             proxy.filter = lambda piece, *_: time.sleep(len(piece) / 40e6) or piece
-            monkeypatch.setattr(push._Push, "_send", send_after_the_holder)
+            monkeypatch.setattr(push.Courier, "_send", send_after_the_holder)
             values = [SHARD[: 1 << 20], SHARD]
             assert session.call(digest, session.scatter(values, keep=True)).gather() == [*map(digest, values)]
     assert sent_to == {0}

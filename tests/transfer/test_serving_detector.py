@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 import oarlock
-from oarlock._controller.transfer import push, serving_detector
+from oarlock._controller.transfer import courier, serving_detector
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.serving_detector import Serving
 from oarlock._os import marks
@@ -23,7 +23,7 @@ def neighbours(monkeypatch):
     used_ns = {}
     monkeypatch.setattr(serving_detector, "processes_by_mark", lambda _: {pid: [pid] for pid in used_ns})
     monkeypatch.setattr(serving_detector, "cpu_ns", lambda pid: used_ns[pid]())
-    monkeypatch.setattr(push, "usable_cores", lambda: 16)
+    monkeypatch.setattr(courier, "usable_cores", lambda: 16)
     return used_ns
 
 
@@ -103,7 +103,7 @@ def test_a_push_narrows_when_its_session_starts_to_serve(senders, monkeypatch):
         start(exchange, request, pieces)
 
     monkeypatch.setattr(serving_detector, "_LINGER_S", 600)
-    monkeypatch.setattr(push, "_NEAR_RUN_CHUNKS", 1)
+    monkeypatch.setattr(courier, "_NEAR_RUN_CHUNKS", 1)
     monkeypatch.setattr(Exchange, "start", issuing)
     with oarlock.Session(2) as session:
         assert session.call(digest, session.scatter([array] * 2)).gather() == [digest(array)] * 2

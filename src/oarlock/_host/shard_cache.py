@@ -67,7 +67,7 @@ class ShardCache:
         """From the least recently used to the most."""
         self._offered: dict[int, Entry] = {}
         """Entries that a worker is filling, or has filled and still offers. By their pipes."""
-        self._pins: dict[object, set[str]] = {}
+        self._pins: dict[object, dict[str, bool]] = {}
         self._freed_at_s = 0.0
         self._handlers: dict[str, Callable[..., None]] = {
             FIND: self._find,
@@ -90,18 +90,19 @@ class ShardCache:
 
     def _open_pins(self, stream: ByteStream) -> None:
         def hear(frames: list[Frame]) -> None:
-            self._pins[stream] = {*unpack(frames[-1][3], NAMES)}
-            self._keep_pinned()
+            for frame in frames:
+                self._change_pins(stream, unpack(frame[3], NAMES))
 
-        def end(_: ChannelError) -> None:
-            self._pins.pop(stream, None)
-            self._keep_pinned()
+        Connection(self._loop, Channel(stream), hear, lambda _: self._change_pins(stream, {}))
 
-        Connection(self._loop, Channel(stream), hear, end)
-
-    def _keep_pinned(self) -> None:
-        """Those on offer that did not fit, or made way before their pin had come."""
+    def _change_pins(self, owner: object, names: dict[str, bool]) -> None:
+        """Also keeps those on offer that did not fit, or made way before their pin had come."""
+        before = self._pins.pop(owner, {})
+        self._pins |= {owner: names} if names else {}
         pinned = set[str]().union(*self._pins.values())
+        for name in (before.keys() - pinned) & self._kept.keys():
+            if not before[name]:
+                self._evict(name)
         for entry in [*self._offered.values()]:
             if entry.name in pinned and entry.name not in self._kept:
                 self._make_room_for(entry)

@@ -50,7 +50,10 @@ class Holdings(Struct):
 
 
 class Pin(Struct, tag=True):
-    """Lists of names follow. The shards of the latest are not evicted while the connection is open."""
+    """Tables of names follow. The shards of the latest are not evicted while the connection is open.
+
+    With each name goes whether its shard may stay once nobody pins it.
+    """
 
 
 class Read(Struct, tag=True):
@@ -76,7 +79,11 @@ OWN_SENDER_BYTES = 16 << 20
 IDLE_S = 10.0
 """An agent drops a reader that has been idle for this long."""
 READY, BUSY, ABSENT = b"R", b"B", b"A"
-REQUEST, HOLDINGS, NAMES = decoder_for(Lookup | Pin | Read), decoder_for(Holdings), decoder_for(list[str])
+REQUEST, HOLDINGS, NAMES = (
+    decoder_for(Lookup | Pin | Read),
+    decoder_for(Holdings),
+    decoder_for(dict[str, bool]),
+)
 
 
 def chunk_count(size_bytes: int) -> int:

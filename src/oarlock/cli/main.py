@@ -23,8 +23,10 @@ from oarlock._protocol.agent import DEFAULT_PORT
 from oarlock._protocol.domains import checked_domain
 from oarlock._store.server import serve
 from oarlock._version import VERSION
+from oarlock.bench.cold_start import cold_start
 from oarlock.bench.fleet import fleet
 from oarlock.bench.subcommands import app as bench
+from oarlock.bench.swap_tail import swap_tail
 from oarlock.bench.transfer_subcommands import beside, load, swap
 from oarlock.cli.drain import drain
 from oarlock.cli.release import release
@@ -33,7 +35,7 @@ from oarlock.cli.status import status
 from oarlock.errors import OarlockError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
-for benchmark in (load, swap, beside, fleet):
+for benchmark in (load, cold_start, swap, swap_tail, beside, fleet):
     bench.command()(benchmark)
 app.add_typer(bench, name="bench")
 app.command(context_settings=SETTINGS)(run)

@@ -38,15 +38,17 @@ class HostPins:
 
     def __init__(self) -> None:
         self._client: HoldsClient | None = None
-        self._by_owner: dict[object, defaultdict[Agent, set[str]]] = {}
+        self._by_owner: dict[object, defaultdict[Agent, dict[str, bool]]] = {}
         self._lines: dict[Agent, Connection | None] = {}
         """None while it is being dialled."""
         self._is_closed = False
 
-    def add(self, owner: object, names: Mapping[Agent, set[str]]) -> None:
+    def add(self, owner: object, names: Mapping[Agent, dict[str, bool]]) -> None:
+        """With each name goes whether its shard may outlast the pin."""
+
         def add() -> None:
             for agent, each in () if self._is_closed else names.items():
-                self._by_owner.setdefault(owner, defaultdict(set))[agent] |= each
+                self._by_owner.setdefault(owner, defaultdict(dict))[agent] |= each
                 if agent in self._lines:
                     self._tell(agent)
                 else:
@@ -69,8 +71,8 @@ class HostPins:
         for agent in {agent for owner in owners for agent in self._by_owner.pop(owner, ())}:
             self._tell(agent)
 
-    def _names_on(self, agent: Agent) -> list[str]:
-        return [*{name for each in self._by_owner.values() for name in each.get(agent, ())}]
+    def _names_on(self, agent: Agent) -> dict[str, bool]:
+        return dict(item for each in self._by_owner.values() for item in each.get(agent, {}).items())
 
     def _tell(self, agent: Agent) -> None:
         if line := self._lines.get(agent):
