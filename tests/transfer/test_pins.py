@@ -499,3 +499,27 @@ def test_each_update_reads_its_path_anew_and_once(current, tmp_path):
 def test_a_request_may_load_what_it_likes(current):
     with oarlock.Supervisor(partial(set_up, current), 1) as supervisor, supervisor.use() as model:
         assert versions(model.session.load_checkpoint(point(current, "v2"))) == {2}
+
+
+def test_a_load_on_a_thread_of_prepare_is_pinned_and_a_requests_is_not(current):
+    def prepare(model):
+        with ThreadPoolExecutor(2) as pool:
+            weights = pool.submit(model.session.load_checkpoint, current).result()
+            if not seen:
+                point(current, "v2")
+                seen.append(pool.submit(load_in_a_request).result())
+        return weights
+
+    def load_in_a_request():
+        with supervisor.use() as model:
+            return versions(model.session.load_checkpoint(current))
+
+    def swap(model, weights):
+        model.weights = weights
+
+    seen = []
+    with oarlock.Supervisor(lambda session: SimpleNamespace(session=session), 1) as supervisor:
+        until(lambda: supervisor.serving, 60)
+        supervisor.update(swap, prepare=prepare)
+        lose_a_session(supervisor)
+        assert (served(supervisor), seen) == ({1}, [{2}])

@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from oarlock._host.enlarger import start_enlarger
 from oarlock._host.hold_server import HoldServer
 from oarlock._host.shard_server import Entry, ShardServer
 from oarlock._io.byte_stream import ByteStream
@@ -28,6 +29,7 @@ from oarlock._os.cpu_limits import usable_memory_bytes
 from oarlock._protocol.shard_cache import (
     CHUNK_INDEX,
     DROP,
+    ENLARGE,
     FILL,
     FIND,
     KEEP,
@@ -72,6 +74,7 @@ class ShardCache:
         self._handlers: dict[str, Callable[..., None]] = {
             FIND: self._find,
             FILL: self._fill,
+            ENLARGE: start_enlarger,
             KEEP: self._keep,
             DROP: self._drop,
             OFFER: saved.offer,
@@ -140,7 +143,7 @@ class ShardCache:
             try:
                 # The kernel leaves descriptors out if this process has too many. The worker does without.
                 with contextlib.suppress(OSError, ChannelError):
-                    if len(fds) == 1 + (hello.route == FILL):
+                    if len(fds) == 1 + (hello.route in (FILL, ENLARGE)):
                         self._handlers[hello.route](hello.body.decode(), *fds)
             finally:
                 for fd in fds:

@@ -28,6 +28,7 @@ _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+_libc.memchr.argtypes = (ctypes.c_void_p, ctypes.c_int, ctypes.c_size_t)
 _Span = ctypes.c_size_t * 2
 _libc.process_vm_readv.restype = ctypes.c_ssize_t
 _libc.process_vm_readv.argtypes = (ctypes.c_int, _Span, ctypes.c_ulong, _Span, ctypes.c_ulong, ctypes.c_ulong)
@@ -40,15 +41,19 @@ def _map(address: int, size_bytes: int, flags: int, fd: int = -1, offset: int = 
     return mapped
 
 
+def _dropping_steps(address: int, size_bytes: int) -> list[partial[object]]:
+    return [
+        partial(_libc.madvise, address + start, min(_RELEASE_BYTES, size_bytes - start), mmap.MADV_DONTNEED)
+        for start in range(0, size_bytes, _RELEASE_BYTES)
+    ]
+
+
 def _unmapper(address: int, size_bytes: int) -> Callable[[], object]:
     """Drops the pages in steps first, since `munmap` would lock the address space for all of them.
 
     What it returns runs no Python, because a Ctrl-C that landed in a finalizer would be lost.
     """
-    steps = [
-        partial(_libc.madvise, address + start, min(_RELEASE_BYTES, size_bytes - start), mmap.MADV_DONTNEED)
-        for start in range(0, size_bytes, _RELEASE_BYTES)
-    ]
+    steps = _dropping_steps(address, size_bytes)
     return partial(list, map(operator.call, [*steps, partial(_libc.munmap, address, size_bytes)]))
 
 
@@ -118,20 +123,25 @@ class Pages:
         """From now on, views are of private zeros."""
         _map(self._address, self.size_bytes, _ANONYMOUS | _MAP_FIXED)
 
+    def unmap_in_steps(self) -> None:
+        """For a shared file, which loses nothing. Mapping over all its pages would lock the address space."""
+        for step in _dropping_steps(self._address, self.size_bytes):
+            step()
+
     def map_privately(self, fd: int) -> None:
         """From now on, views read the file, and a write goes to a private copy of its page."""
         _map(self._address, self.size_bytes, mmap.MAP_PRIVATE | _MAP_FIXED, fd)
         self._advise(MADV_HUGEPAGE)
 
     def enlarge(self, start: int, stop: int) -> None:
-        """Asks for huge pages under a range of a shared file that has not been written yet.
+        """Asks for huge pages under a range of a shared file. It is quickest before that is written.
 
         Small shared pages are several times slower to make, map and free. Most systems give shared memory
         no huge pages by default, but since Linux 6.1 they honour this request. A refusal costs only speed.
         """
         start, stop = start + -start % HUGE_BYTES, stop - stop % HUGE_BYTES
         if start < stop:
-            # The kernel collapses only ranges that have a page already.
+            # The kernel collapses only ranges that have a page already. This faults one in, without the GIL.
             for at in range(start, stop, HUGE_BYTES):
-                ctypes.c_ubyte.from_address(self._address + at).value = 0
+                _libc.memchr(self._address + at, 1, 1)
             _libc.madvise(self._address + start, stop - start, _MADV_COLLAPSE)

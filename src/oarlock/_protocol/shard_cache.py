@@ -22,12 +22,13 @@ CHUNK_INDEX = struct.Struct("<I")
 """Also a count of them."""
 DIGEST_BYTES, _SKETCH_BYTES = 16, 64 << 10
 
-FIND, FILL, KEEP, DROP, OFFER = "find", "fill", "keep", "drop", "offer"
+FIND, FILL, ENLARGE, KEEP, DROP, OFFER = "find", "fill", "enlarge", "keep", "drop", "offer"
 """Routes of a worker's messages to its own agent. The body is a shard's name, and the descriptors are:
 
 - FIND: a socket, on which the agent answers with the sealed memory file if it has one.
 - FILL: a memory file, and a pipe on which the worker writes each chunk's index once that is verified. The
   agent offers the shard for as long as the pipe is open.
+- ENLARGE: the same file, and a socket on which to ask for a chunk's huge page.
 - KEEP: the same file, now sealed, which the agent then keeps if it has room.
 - DROP: a file that does not match its name.
 - OFFER: a sealed file that is part of a save. The save's id and the generation come before the name.

@@ -9,6 +9,8 @@ from __future__ import annotations
 import contextlib
 import os
 import select
+import socket
+import threading
 import time
 from collections.abc import Iterable, Iterator
 from weakref import WeakSet
@@ -19,13 +21,14 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._os.memfd import memory_file, seal
 from oarlock._os.pages import Pages
-from oarlock._protocol.shard_cache import CHUNK_INDEX, DROP, FILL, FIND, KEEP, chunk_bounds
+from oarlock._protocol.shard_cache import CHUNK_INDEX, DROP, ENLARGE, FILL, FIND, KEEP, chunk_bounds
 from oarlock._protocol.transfer import Shard
 from oarlock.errors import ChannelError, ResourceExhausted
 
 AGENT_TIMEOUT_S = 2.0
 _SUSPECTED_TIMEOUT_S, _SUSPECT_FOR_S = 0.1, 10.0
 """An agent that has just failed to answer is not waited for again, or the waits of one push would add up."""
+_ENLARGER_BYTES, _ENLARGER_TIMEOUT_S = 16 << 20, 1.0
 _LASTING_BYTES, _MOST_LASTING = 16 << 20, 64
 _lasting = WeakSet[Pages]()
 """Of the shards that stay on offer while they are in use. Each takes a descriptor."""
@@ -86,6 +89,8 @@ class NewEntry:
             _lasting.add(self.pages)
         Finalizer(self.pages if self.pages in _lasting else self, self._reports.close)
         self._hang_up, self._theirs, self.is_named = Finalizer(self, theirs.close), theirs, False
+        self._enlarger: socket.socket | None = None
+        self._asking = threading.Lock()
         self.take_name(shard)
 
     def take_name(self, shard: Shard) -> None:
@@ -95,9 +100,22 @@ class NewEntry:
             self._hang_up()
             self._shard, self.is_named = shard, True
 
-    def prepare(self, chunk: int) -> None:
-        """Call it before writing a chunk, which loses what that held. It is slow when memory is short."""
-        self.pages.enlarge(*chunk_bounds(self._shard.size_bytes, chunk))
+    def prepare(self, chunk: int, is_beside_steps: bool = False) -> None:
+        """Call it before writing a chunk. It is slow when memory is short."""
+        if not (is_beside_steps and self._shard.size_bytes >= _ENLARGER_BYTES):
+            return self.pages.enlarge(*chunk_bounds(self._shard.size_bytes, chunk))
+        with self._asking, contextlib.suppress(OSError):  # Small pages cost only speed.
+            if not self._enlarger:
+                self._enlarger, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+                Finalizer(self, self._enlarger.close)
+                self._enlarger.settimeout(_ENLARGER_TIMEOUT_S)
+                with theirs:
+                    self._cache.tell(ENLARGE, "", self._fd, theirs.fileno())
+            self._enlarger.send(CHUNK_INDEX.pack(chunk), socket.MSG_NOSIGNAL)
+            try:
+                self._enlarger.recv(1)
+            except TimeoutError:
+                self._enlarger.close()
 
     def report(self, chunks: Iterable[int]) -> None:
         with contextlib.suppress(ChannelError):  # The agent has died, or has not taken the entry.
@@ -105,6 +123,9 @@ class NewEntry:
 
     def seal(self) -> None:
         """Call it when every chunk is in, and before reporting the last."""
+        if self._enlarger:
+            self._enlarger.close()
+        self.pages.unmap_in_steps()
         self.pages.map_privately(self._fd)
         with contextlib.suppress(OSError):  # The shard is then used, but not shared.
             seal(self._fd)

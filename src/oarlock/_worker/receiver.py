@@ -182,13 +182,13 @@ class Receiver:
         if isinstance(source, FromCache):
             self._take_from_cache(connection, request, piece)
         elif isinstance(source, FromController):
-            staged = self._staging(shard)
+            staged = self._filling(request)
             with piece(), confined_to(source.cores):
                 self._receive(connection, request, staged)
         elif isinstance(source, FromSameFiles):
             return connection.report(True, surveyed=self._survey(connection, request, source, piece))
         else:
-            download = Download(request, self._staging(shard), connection.arrived.append, piece)
+            download = Download(request, self._filling(request), connection.arrived.append, piece)
             if isinstance(source, FromFiles):
                 download.run(
                     [FileSource(source.slices, shard, connection.keep_alive, {})], connection.keep_alive
@@ -211,11 +211,16 @@ class Receiver:
         if not (survey := Survey(source, request.threads, watch, piece)).run():
             return survey.result({})
         if source.stores:
-            download = Download(request, self._staging(shard), connection.arrived.append, piece)
+            download = Download(request, self._filling(request), connection.arrived.append, piece)
         else:
             download = Download(request, Unstored(shard.size_bytes), lambda _: None, piece)
         download.run([FileSource(survey.resolved_slices(), shard, watch, survey.versions)], watch)
         return survey.result(download.learned)
+
+    def _filling(self, request: ShardRequest) -> Staged:
+        staged = self._staging(request.shard)
+        staged.gives_way = request.gives_way
+        return staged
 
     def _staging(self, shard: Shard, whole: Staged | None = None) -> Staged:
         """`whole` takes the place of anything that has come so far."""

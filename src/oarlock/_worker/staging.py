@@ -51,6 +51,7 @@ class Staged:
     def __init__(self, block: memoryview, entry: NewEntry | None = None) -> None:
         self.block, self._entry, self._is_sealed = block, entry, False
         self.missing = set(range(chunk_count(len(block))))
+        self.gives_way = False
         self._claims: dict[int, object] = {}
         self.complete, self._lock = threading.Event(), threading.Lock()
 
@@ -96,7 +97,7 @@ class Staged:
         """The memory of consecutive chunks that the caller has claimed. Calls `watch` as the work gets on."""
         if self._entry:
             for index in range(first, first + count):
-                self._entry.prepare(index)
+                self._entry.prepare(index, self.gives_way)
                 watch()
         return self.block[slice(*chunk_bounds(len(self.block), first, count))]
 

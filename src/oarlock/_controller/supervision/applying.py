@@ -88,7 +88,7 @@ def _prepare(update: Update, session: Session, value: object, pinned: Pinned) ->
     applying.set(update)
     saves.callers_claim = claim
     try:
-        with pinned(None, update.preparation):  # Requests may be loading on this generation too.
+        with pinned(session._generation, update.preparation, is_anothers=has_been_inside):
             return (call_and_wait(update.preparation.fn, session, value, *copied(update.args)),)
     finally:
         if saves.callers_claim is claim:  # The next update may have begun, if this one was given up.

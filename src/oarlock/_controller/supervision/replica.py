@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, TypeVar
 
-from oarlock._controller.generation import Generation
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Blocks
 from oarlock._controller.supervision.kept_updates import Update
@@ -17,7 +16,7 @@ from oarlock._protocol.spec import Node
 from oarlock.errors import SessionEnded, clip
 
 _T = TypeVar("_T")
-Pinned = Callable[[Generation | None, object], AbstractContextManager[object]]
+Pinned = Callable[..., AbstractContextManager[object]]
 
 
 def hosts_of(session: Session) -> list[str]:
@@ -52,7 +51,7 @@ class Replica(Generic[_T]):
     """The last one that succeeded on it. It then has all that were kept with that one."""
     awaits: Update | None = None
     """It was set up without the update that this one replaces, so no other can complete it."""
-    pinned: Pinned = lambda *_: nullcontext()
+    pinned: Pinned = lambda *_, **__: nullcontext()
     """`Pins.applied_to`, for its version."""
     is_updating: bool = False
     seat: int = 0

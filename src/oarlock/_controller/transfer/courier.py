@@ -23,6 +23,7 @@ from oarlock._controller.transfer.routes import Send, Target, Value
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.serving_detector import Serving
 from oarlock._controller.transfer.shard_names import CheckpointShare
+from oarlock._controller.transfer.turns import Turns
 from oarlock._health.bulk_work import BULK_BYTES
 from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.locks import interruptible
@@ -53,6 +54,7 @@ MOST_REQUESTS = 64
 """Open at once, of those for which the controller only waits."""
 _HOST_THREADS = 8
 """That read or check a shard, shared among a host's workers."""
+_near_turns = Turns()
 
 
 class Means:
@@ -65,6 +67,7 @@ class Means:
             FileReads(),
         )
         self.threads, self.connections = Pool(_THREADS, PUSH_THREAD), ConnectionPool(generation)
+        self.turns = Turns() if self.is_far else _near_turns
         self.serving = Serving(lambda: generation.health.issued(), (m.pid for m in generation.members))
         generation.soon(lambda: generation.loop.every(PING_S, self.serving.tick))
 
@@ -79,6 +82,7 @@ class Courier:
         self._choosing = interruptible(threading.Lock())
         self._issued, self._is_long = sum(means.serving.issued()), False
         self._stream, self._is_bulk = audience.stream, False
+        self._copying_senders = _FAR_SENDERS if means.is_far else _COPYING_SENDERS
         self._call_stream = audience.stream if is_call else None
 
     def weigh(self, values: list[Value]) -> int:
@@ -101,11 +105,21 @@ class Courier:
 
     def cores(self) -> int:
         """How many threads the push may keep busy on this machine, from now on."""
-        cores, serving = usable_cores(), self._means.serving
         if self._means.is_far:
-            return cores
-        is_shared = self._is_beside_steps() or serving.anywhere(self._is_long)
-        return max(cores // _SHARE_WHILE_SERVING if is_shared else cores, 2)
+            return usable_cores()
+        return max(usable_cores() // (_SHARE_WHILE_SERVING if self._shares_cores() else 1), 2)
+
+    def _shares_cores(self) -> bool:
+        return self._is_beside_steps() or self._means.serving.anywhere(self._is_long)
+
+    def _takes_turns(self) -> bool:
+        """A call's arguments may be a step's own."""
+        may = self._is_bulk and self._call_stream is None
+        return may and (self.gives_way() if self._means.is_far else self._shares_cores())
+
+    def _await_turn(self) -> None:
+        self.jobs.check()
+        self.note_progress()  # Other pushes are getting on, or it would have its turn.
 
     def _senders(self, value: Value) -> int:
         """A crowd's pushes share the controller's link, and a chunk is passed on only once it has come."""
@@ -155,7 +169,7 @@ class Courier:
             threads = 1 if short else max(len(sends), math.isqrt(2 * chunks))
             threads, longest = min(threads, cores), _NEAR_RUN_CHUNKS
         if any(send.targets[0].value.is_lazy for send in sends):
-            threads, longest = min(threads, _COPYING_SENDERS), 1  # Each holds a copy of its run.
+            threads, longest = min(threads, self._copying_senders), 1  # Each holds a copy of its run.
         longest = min(longest, -(-chunks // threads))
         jobs, core_sets = [], self._core_sets(threads) if chunks >= threads * _CONFINED_CHUNKS else []
         for targets, wanted in sends:
@@ -178,7 +192,7 @@ class Courier:
                 self._send({targets[at]: 0}, [], [chunk]).finish()
 
         chunks = iter(sorted((chunk, at) for at, target in enumerate(targets) for chunk in target.missing))
-        threads = min(self._senders(targets[0].value), _COPYING_SENDERS) if targets else 0
+        threads = min(self._senders(targets[0].value), self._copying_senders) if targets else 0
         return Batch([send] * threads, threads)
 
     def _core_sets(self, threads: int) -> list[list[int]]:
@@ -198,6 +212,8 @@ class Courier:
     ) -> Exchange | None:
         """A worker gives way by holding its answer back, so beside steps a run goes in pieces."""
         most = _FAR_PIECE_CHUNKS if self._means.is_far else _NEAR_PIECE_CHUNKS
+        with self._choosing:
+            value = next(iter(loads)).value
         if member:
             wanted.difference_update([index for index in run if not member.take(index)])
         exchange = None
@@ -205,8 +221,13 @@ class Courier:
             while rest:
                 if exchange:
                     exchange.finish()
-                count = most if len(rest) > most and self.gives_way() else len(rest)
-                exchange, rest = self._send(loads, core_sets, rest[:count]), rest[count:]
+                if self._takes_turns():
+                    with self._means.turns.one_of(self._senders(value), self._await_turn):
+                        self._send(loads, core_sets, rest[:most]).finish()
+                    exchange, rest = None, rest[most:]
+                else:
+                    count = most if len(rest) > most and self.gives_way() else len(rest)
+                    exchange, rest = self._send(loads, core_sets, rest[:count]), rest[count:]
         return exchange
 
     def _send(self, loads: dict[Target, int], core_sets: list[list[int]], run: list[int]) -> Exchange:

@@ -21,6 +21,7 @@ class _Crowd:
         self.fillers: dict[str, Member] = {}
         self.line: dict[str, Member] = {}
         self.takers: dict[int, Member] = {}
+        self.trials: dict[None, Member] = {}
 
 
 _crowds = WeakValueDictionary[Hashable, _Crowd]()
@@ -33,6 +34,8 @@ class Member:
         self.is_over = False
         self.is_alone = False
         """It has found the others too slow, and takes every chunk itself."""
+        self.own_rate = 0.0
+        """At which the controller has sent it chunks in a trial."""
         self._missing: dict[str, Collection[int]] = {}
         crowd = _crowds.get(key := (os.getpid(), key))
         if not crowd or all(each.is_over for each in crowd.members):
@@ -48,6 +51,12 @@ class Member:
     @property
     def _has_failed(self) -> bool:
         return self.is_over and any([*self._missing.values()])
+
+    def tester(self) -> Member:
+        """The one whose trial of the link serves all. Many at once would only slow each other."""
+        if self._crowd.trials.setdefault(None, self).is_over:
+            self._crowd.trials[None] = self
+        return self._crowd.trials[None]
 
     def fills(self, host: str, missing: Collection[int]) -> bool:
         """Whether it is this member that fetches the shard for that host. `missing` shrinks as it does."""

@@ -15,6 +15,7 @@ from functools import partial
 
 from oarlock._codec.tensor_slices import FileVersion, maker
 from oarlock._controller.transfer.courier import Courier, Means
+from oarlock._controller.transfer.crowds import Member
 from oarlock._controller.transfer.holders import HolderSearch
 from oarlock._controller.transfer.jobs import Batch
 from oarlock._controller.transfer.routes import Target, Value
@@ -26,6 +27,7 @@ from oarlock._protocol.shard_cache import sketch_bounds, sketch_of
 from oarlock._protocol.transfer import FromSameFiles, MarkedFile
 from oarlock.errors import ResourceExhausted
 
+Join = Callable[[Value, str], Member | None]
 _MOST_FILES = 512
 """Each takes a descriptor."""
 
@@ -40,11 +42,11 @@ class FirstLoad:
         self.targets = [Target(each, each.ranks[0], node_of(each.ranks[0]).address) for each in shares]
         """One for each share, which may have got some of it."""
 
-    def survey(self, holders: HolderSearch) -> None:
+    def survey(self, holders: HolderSearch, join: Join) -> None:
         """Fills in the digests that workers can give."""
         if self._damage:
             self._damage.read = self._read
-        kept, scans = self._seeming_kept(holders), self._damage.scans() if self._damage else []
+        kept, scans = self._seeming_kept(holders, join), self._damage.scans() if self._damage else []
         assigned = {target: scans[at :: len(self.targets)] for at, target in enumerate(self.targets)}
         for target in self.targets:
             target.is_early = target.value not in kept
@@ -67,7 +69,8 @@ class FirstLoad:
             if self._damage:
                 self._damage.findings.update(target.surveyed.findings)
 
-    def _seeming_kept(self, holders: HolderSearch) -> set[Value]:
+    def _seeming_kept(self, holders: HolderSearch, join: Join) -> set[Value]:
+        """Or being loaded by another session already."""
         if not (values := [value for value in self._shares if value.shard.keep]):
             return set()
 
@@ -76,9 +79,10 @@ class FirstLoad:
             return sketch_of(size_bytes, self._shares[value].read(*sketch_bounds(size_bytes)))
 
         sketches = {value: self._read(partial(sketch, value)) for value in values}
+        crowded = {v for v in values if (member := join(v, sketches[v])) and member.pushes > 1}
         size_bytes, jobs = sum(value.shard.size_bytes for value in values), self._courier.jobs
         found = holders.find([*sketches.values()], size_bytes, jobs.check, jobs.search, lambda _: True)
-        return {value for value in values if found.get(sketches[value])}
+        return crowded | {value for value in values if found.get(sketches[value])}
 
     @contextlib.contextmanager
     def _marked(self) -> Iterator[dict[bytes, MarkedFile]]:

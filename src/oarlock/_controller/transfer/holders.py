@@ -32,7 +32,7 @@ from oarlock.errors import ChannelError, ChannelTimeout, Refused, ResourceExhaus
 ANSWER_TIMEOUT_S = 1.0
 _BUDGET_S = 3.0
 """For one search."""
-_STRAGGLER_S = 0.2
+_STRAGGLER_S = 0.1
 """After the latest answer, for a search that can do without the rest. One host may just have been lost."""
 _FREE_LOOKUPS = 32
 _BYTES_A_LOOKUP = 2 << 20

@@ -13,7 +13,7 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cache, cached_property, partial
 from typing import TypeVar
 
@@ -129,6 +129,7 @@ class _Push:
         self._review_s, self._own_rate = _FIRST_REVIEW_S, 0.0
         self._holders: Mapping[str, list[str]] = {}
         self._early: dict[int, Target] = {}
+        self._members: list[Member] = []
 
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
         cost_bytes, planned = 0 if self._pusher.is_far else _SHARING_COST_BYTES, []
@@ -137,7 +138,11 @@ class _Push:
             shard = Shard(transfer, serialized.size_bytes, "", shared, keep, lasts=keep)
             planned.append(Value(serialized, list(ranks), shard))
         self._total_bytes = self._courier.weigh(planned)
-        self._place(self._named(planned))
+        try:
+            named = self._named(planned)
+        finally:
+            self._leave_crowds()
+        self._place(named)
         self._carry_out(Round.direct(self._targets))
         self._report()
 
@@ -161,27 +166,28 @@ class _Push:
                 if by_host.setdefault(target.host if value.shard.shared else rank, target) is not target:
                     others.append(target)
             firsts[value] = list(by_host.values())
-        with self._in_crowds(values):
+        try:
+            for value in values:
+                value.member = self._join(value, value.shard.name)
             own = {value: [*filter(Target.is_filler, each)] for value, each in firsts.items()}
             self._fetch({value: each for value, each in own.items() if each})
             if late := {value: each for value, each in firsts.items() if each != own[value]}:
                 self._await_fillers([*itertools.chain(*late.values())])
                 self._fetch(late)
+        finally:
+            self._leave_crowds()
         for wave in self._waves(others):
             self._courier.fetch_on_host(wave, lambda _: FromCache())
 
-    @contextlib.contextmanager
-    def _in_crowds(self, values: list[Value]) -> Iterator[None]:
-        members = []
-        try:
-            for value in values:
-                if value.shard.lasts and value.shard.size_bytes >= _CROWD_BYTES and self._pusher.fleet:
-                    members.append(member := Member((self._pusher.fleet, value.shard.name)))
-                    value.member = member
-            yield
-        finally:
-            for member in members:
-                member.is_over = True
+    def _join(self, value: Value, name: str) -> Member | None:
+        if not (value.shard.lasts and value.shard.size_bytes >= _CROWD_BYTES and self._pusher.fleet):
+            return None
+        self._members.append(member := Member((self._pusher.fleet, name)))
+        return member
+
+    def _leave_crowds(self) -> None:
+        for member in self._members:
+            member.is_over = True
 
     def _await_fillers(self, targets: list[Target]) -> None:
         """For as long as they get on."""
@@ -254,7 +260,7 @@ class _Push:
             and FirstLoad(self._pusher, self._courier, shares)
         ):
             self._early = {target.rank: target for target in first.targets}
-            first.survey(self._pusher.holders)
+            first.survey(self._pusher.holders, self._join)
         shard_names.digests_of(
             [value.serialized for value in values if value.serialized],
             [value.digests for value in values],
@@ -361,12 +367,17 @@ class _Push:
 
     def _time_sending(self, targets: list[Target], chunks: set[int]) -> float:
         """Sends a few of the chunks, and returns how many that makes in a second."""
-        few = set(sorted(chunks)[:_TRIAL_CHUNKS])
+        few, member = set(sorted(chunks)[:_TRIAL_CHUNKS]), targets[0].value.member
+        if member and (tester := member.tester()) is not member:
+            return tester.own_rate
         if not all(self._can_send(targets[0].value, chunk) for chunk in few):
             return 0
         began = time.monotonic()
         self._carry_out(Round([Send(targets, few)]))
-        return len(few) / (time.monotonic() - began)
+        rate = len(few) / (time.monotonic() - began)
+        if member:
+            member.own_rate = rate
+        return rate
 
     def _streams(self, plan: Round) -> dict[Target, int]:
         return plan.streams(self._pusher.is_far and not self._courier.gives_way())
