@@ -291,15 +291,16 @@ class _Push:
                 target.found_busy = False
             lacked = sum(len(target.missing) for target in self._targets)
             interrupted = self._carry_out_and_review(plan)
-            if not left[0].serialized and lacked == sum(len(target.missing) for target in self._targets):
-                return  # Its caller knows how long to wait for which holder.
             unfinished = [each for each in plan.reads if each.missing and each.value not in interrupted]
-            if patient and (
-                not (plan.sends or plan.reads) or any(target.found_busy for target in unfinished)
-            ):
+            is_waiting = not (plan.sends or plan.reads) and any(
+                each.busy for each in itertools.chain(*found.values())
+            )
+            if patient and (is_waiting or any(target.found_busy for target in unfinished)):
                 time.sleep(random.SystemRandom().uniform(0.5, 1.5) * _BUSY_PAUSE_S)
+            elif not left[0].serialized and lacked == sum(len(target.missing) for target in self._targets):
+                return  # Its caller knows how long to wait for which holder.
             else:
-                setbacks += bool(unfinished)
+                setbacks += bool(unfinished) or not (plan.sends or plan.reads)
         self._carry_out(Round.direct(itertools.chain(*firsts.values())))
 
     def _search(self, values: list[Value]) -> dict[str, list[Holder]]:
