@@ -175,11 +175,12 @@ def test_a_review_keeps_a_holder_that_is_still_receiving_the_shard(monkeypatch):
 
 def test_a_holder_goes_on_while_the_controller_sends_another_shard(monkeypatch):
     monkeypatch.setattr(push, "_FIRST_REVIEW_S", 0.3)
-    send, sent_to = push.Courier._send, set()
+    send, sent_to, deliver, pushes = push.Courier._send, set(), push._Push.deliver, []
+    monkeypatch.setattr(push._Push, "deliver", lambda own, *rest: pushes.append(own) or deliver(own, *rest))
 
     def send_after_the_holder(self, loads, *rest):
         sent_to.update(target.rank for target in loads)
-        until(lambda: not any(target.missing for target in self._targets if target.rank == 1), 30)
+        until(lambda: not any(target.missing for target in pushes[-1]._targets if target.rank == 1), 30)
         return send(self, loads, *rest)
 
     with oarlock.local_fleet(3, 1) as fleet, oarlock.Session(1, hosts=fleet.hosts[:1]) as occupant:

@@ -5,14 +5,19 @@ import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
+from safetensors.numpy import save_file
 
 import oarlock
 from oarlock._controller.transfer import courier, serving_detector, turns
 from oarlock._controller.transfer.sender import Exchange
+from oarlock._os import cpu_limits
 from oarlock._os.pages import Pages
+from oarlock._worker import staging
+from oarlock._worker.shard_memory import Headroom
 from tests.support.fleet import until
 from tests.support.work import digest, pattern
 
@@ -87,3 +92,32 @@ def test_beside_steps_another_process_finds_the_huge_pages_and_is_not_needed(
             [os.kill(pid, signal.SIGCONT) for pid in seen]
         until(lambda: not enlargers_of(fleet.pids[0]))
         assert len(seen) == 1 and session.call(digest, held).get() == digest(ARRAY)
+
+
+@pytest.mark.parametrize("source", ["controller", "files", "save"])
+def test_a_push_that_runs_short_of_memory_is_refused_and_the_session_lives(tmp_path, source):
+    def have_room(mib):
+        """Less by what the worker takes from now on."""
+
+        def resident_bytes():
+            return int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+        limit_bytes = resident_bytes() + (mib << 20)
+        cpu_limits.usable_memory_bytes = lambda: 0
+        cpu_limits.available_memory_bytes = lambda: limit_bytes - resident_bytes()
+        staging._headroom = Headroom()
+
+    save_file({"w": ARRAY}, tmp_path / "model.safetensors")
+    with oarlock.local_fleet(2, 1) as fleet, oarlock.Session(1, hosts=fleet.hosts[:1]) as session:
+        with oarlock.Session(1, hosts=fleet.hosts[1:]) as trainer:
+            saved = trainer.save(trainer.put({"w": ARRAY})).result()
+        load = {
+            "controller": partial(session.put, {"w": ARRAY}),
+            "files": partial(session.load_checkpoint, tmp_path, keep=True),
+            "save": partial(session.restore, saved),
+        }[source]
+        session.call(have_room, 12).get()
+        with pytest.raises(oarlock.ResourceExhausted, match="memory"):
+            load()
+        session.call(have_room, 1000).get()
+        assert session.call(lambda held: digest(held["w"]), load()).get() == digest(ARRAY)

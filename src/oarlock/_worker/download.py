@@ -61,7 +61,7 @@ class Download:
         """The digests of chunks that came from the controller's own files."""
         self._claimed: dict[threading.Lock, int] = {}
         """By the lock that a thread holds while it touches the shard."""
-        self._stopped = self._moved = False
+        self._stopped = self._moved = self._lacks_memory = False
         self._limit_s = fetch.source.limit_s if isinstance(fetch.source, FromHosts) else math.inf
         self._patience_s = fetch.source.patience_s if isinstance(fetch.source, FromHosts) else 0
         self.failed: set[str] = set()
@@ -93,6 +93,8 @@ class Download:
             for writing in locks:
                 with writing:
                     self._give_up(writing)
+        if self._lacks_memory and self._staged.missing:
+            raise MemoryError
 
     def _work(self, source: Source, writing: threading.Lock) -> None:
         silence, chunk_time = Silence(), Silence()
@@ -111,7 +113,9 @@ class Download:
                 self._read(source, reader, writing)
         except SourceBusy:
             self.busy.add(source.name)
-        except (OarlockError, OSError, ValueError, MemoryError):
+        except MemoryError:
+            self._lacks_memory = True
+        except (OarlockError, OSError, ValueError):
             if not self._stopped:
                 self.failed.add(source.name)
 

@@ -20,6 +20,7 @@ import numpy as np
 from oarlock._codec.values import allocate
 from oarlock._collectives.ring_transport import trim_rings
 from oarlock._compat.finalizers import Finalizer
+from oarlock._os import cpu_limits
 from oarlock._os.pages import Pages
 from oarlock._os.threads import start_thread
 
@@ -31,6 +32,8 @@ _LOOK_S, _URGENT_BYTES = 0.05, 32 << 20
 """While there are spares, the sweeper looks this often, and only the drop of a large block wakes it."""
 _SLACK = 1.125
 """How much larger than a push a block may be, to be reused for it."""
+_MOST_RESERVE_BYTES, _MOST_TAKERS = 256 << 20, 64
+"""So many workers may be taking what is left at once."""
 
 _libc = ctypes.CDLL(None)
 
@@ -40,6 +43,22 @@ class _Spare:
     pages: Pages
     until_s: float
     reclaimable: bool = False
+
+
+class Headroom:
+    """Refuses a push before its host is so short of memory that the kernel would kill a worker."""
+
+    def __init__(self) -> None:
+        self._unchecked_bytes, self._until_s = 0, 0.0
+
+    def take(self, size_bytes: int) -> None:
+        """Call it before writing that much. It looks more often as less is left. Raises `MemoryError`."""
+        self._unchecked_bytes -= size_bytes
+        if self._unchecked_bytes < 0 or time.monotonic() > self._until_s:
+            reserve_bytes = min(cpu_limits.usable_memory_bytes() // 16, _MOST_RESERVE_BYTES)
+            if (left_bytes := cpu_limits.available_memory_bytes() - reserve_bytes - size_bytes) < 0:
+                raise MemoryError
+            self._unchecked_bytes, self._until_s = left_bytes // _MOST_TAKERS, time.monotonic() + SPARE_S
 
 
 class Memory:

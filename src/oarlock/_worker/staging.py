@@ -14,10 +14,12 @@ from oarlock._os.threads import start_thread
 from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of
 from oarlock._protocol.transfer import Shard
 from oarlock._worker.cached_shards import CacheClient, NewEntry
-from oarlock._worker.shard_memory import Memory
+from oarlock._worker.shard_memory import Headroom, Memory
 from oarlock.errors import ResourceExhausted
 
 _CHUNKS_A_THREAD = 8
+_WATCHED_BYTES = 16 << 20
+_headroom = Headroom()
 
 
 def for_each_chunk(job: Callable[[int], None], chunks: Sequence[int], threads: int, watch: Watch) -> None:
@@ -95,11 +97,14 @@ class Staged:
 
     def writable(self, first: int, count: int = 1, watch: Watch = lambda: None) -> memoryview:
         """The memory of consecutive chunks that the caller has claimed. Calls `watch` as the work gets on."""
+        start, stop = chunk_bounds(len(self.block), first, count)
+        if len(self.block) >= _WATCHED_BYTES:
+            _headroom.take(stop - start)
         if self._entry:
             for index in range(first, first + count):
                 self._entry.prepare(index, self.gives_way)
                 watch()
-        return self.block[slice(*chunk_bounds(len(self.block), first, count))]
+        return self.block[start:stop]
 
     def matching(
         self,
