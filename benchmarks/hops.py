@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 import oarlock
+from oarlock._protocol.commands import WINDOW_BYTES
 from oarlock.bench import oarlock_tasks
 from oarlock.bench.open_loop import TICK_S, Load, OpenLoop
 from oarlock.bench.system import SessionSystem
@@ -73,6 +74,8 @@ def time_steps(system, load):
     loop, pool = OpenLoop(system, load), Steps(load.seed, system.workers, system.dtype).draw(4096)
     by_size = [[each for each in pool if len(each[0]) == batch] for batch in (1, 32)]
     loop._steps = itertools.cycle(itertools.chain.from_iterable(zip(*by_size, strict=False)))
+    for _ in range(WINDOW_BYTES >> 18):  # The ring's first lap costs each worker page faults.
+        system.session.call(len, by_size[1][0][0]).get()
     loop.back_to_back(0, 10)
     waits_s, rows = loop.on_schedule(), system.rows[10:]
     for row, wait_s, spans in zip(

@@ -82,6 +82,16 @@ def test_array_arguments_arrive_apart_aligned_and_writable(session, count):
             np.testing.assert_array_equal(copy, array + 1, strict=True)
 
 
+def test_arrays_refs_and_keywords_go_together_and_odd_arrays_keep_their_meaning(session):
+    whole, stored = np.arange(12.0).reshape(3, 4), session.put(5)
+    for _ in range(2):  # The second time, the function and the dtype are known.
+        assert session.call(np.add, whole, stored, dtype="f4").get().tolist() == (whole + 5).tolist()
+        assert session.call(np.shares_memory, whole[:2], whole[1:]).get()
+        assert not session.call(np.shares_memory, whole[:1], whole[1:]).get()
+        for odd in whole.T, whole[:, 1], whole[:0], np.array(2.0), whole.astype(">f8"), whole.astype("M8[s]"):
+            np.testing.assert_array_equal(session.call(np.copy, odd).get(), odd, strict=True)
+
+
 def add_one_to_each(_, *arrays):
     for array in arrays:
         assert array.flags.aligned

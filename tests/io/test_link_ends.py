@@ -5,6 +5,7 @@ import itertools
 import mmap
 import os
 import random
+import struct
 from array import array
 
 import pytest
@@ -13,8 +14,8 @@ from oarlock._io.byte_stream import socket_pair
 from oarlock._io.channel import Channel
 from oarlock._io.frames import MAX_PAYLOAD_BYTES, encode
 from oarlock._io.ring import RingStream
-from oarlock._native import BatchReader, LinkReader, write_batches
-from oarlock._protocol.commands import BATCH, MAX_STREAMS, RECEIPT
+from oarlock._native import BatchReader, BatchWriter, Counters, LinkReader, answer
+from oarlock._protocol.commands import ACK, BATCH, MAX_STREAMS, RECEIPT
 from oarlock.errors import CorruptFrame
 from tests.io.test_tls_streams import pair
 
@@ -140,7 +141,7 @@ def test_a_damaged_byte_anywhere_gives_no_wrong_frame(tls, end, frames):
 
 @with_and_without_tls
 def test_batches_reach_their_streams_in_order_through_links_that_fill_up(tls):
-    chance, numbers, posted = random.Random(1), itertools.count(), array("q", [0])
+    chance, numbers, writer = random.Random(1), itertools.count(), BatchWriter()
     pending, sent, heard = {0: [], 1: []}, [[], []], [bytearray(), bytearray()]
     with pair(joined=tls) as (near, far), pair(joined=tls) as (other_near, other_far):
         channels, ends = [Channel(near), Channel(other_near)], [Commands(16 << 20), Commands(16 << 20)]
@@ -153,11 +154,11 @@ def test_batches_reach_their_streams_in_order_through_links_that_fill_up(tls):
                 sizes = chance.choice([[], [9], [40] * 62, [40] * 63, [7] * 2000, [3, 300_000, 5]])
                 sent[stream] += (new := [(1, 0, next(numbers), chance.randbytes(size)) for size in sizes])
                 frames += [encode(*frame) for frame in new]
-            backed_up += write_batches(pending, outlets, posted)
+            backed_up += writer.write(pending, outlets)
             assert not any(pending.values())
             channels[0].flush(), read_all(ends[0], far)
         for channel, end, link in zip(channels, ends, (far, other_far), strict=True):
-            while end.reader.received_bytes < posted[0]:
+            while end.reader.received_bytes < writer.posted_bytes:
                 channel.flush(), link.rest(0.01), read_all(end, link)
             assert end.frames == sent[0]
     assert backed_up
@@ -173,3 +174,68 @@ def test_a_relay_is_asked_about_any_other_header_and_passes_nothing_to_a_stream_
         near.write([batch_of(SMALL, MAX_STREAMS)])
         with pytest.raises(ValueError, match="MAX_STREAMS"):
             end.read(far)
+
+
+class Host:
+    """Two workers on each of two streams, and what their relay gives `answer`."""
+
+    def __init__(self, link):
+        self.channel, self.streams, self.writers, self.counters = Channel(link), [], [], []
+        lease = memoryview(array("q", [1 << 62]))
+        for stream in range(2):
+            rows, rings = (
+                memoryview(mmap.mmap(-1, 256)),
+                [memoryview(mmap.mmap(-1, 1 << 20)) for _ in range(2)],
+            )
+            self.counters += [Counters(rows, 128, 2, worker, lease) for worker in range(2)]
+            self.writers += [RingStream(each, bounded=True).ring for each in rings]
+            readers = tuple(RingStream(each, bounded=True).ring for each in rings)
+            self.streams.append((self.counters[-1], readers, array("q", [stream, 0, 0])))
+
+    def answer(self, room_bytes=1 << 30):
+        link = self.channel.stream
+        return answer(-1, (link.write_fd, link.tls, self.channel.unsent), self.streams, room_bytes, 0, 0)
+
+
+@with_and_without_tls
+def test_an_answer_has_every_whole_reply_once_and_ahead_of_its_acknowledgement(tls):
+    chance, done, end, sent = random.Random(2), [0] * 4, Replies(), []
+    with pair(joined=tls) as (near, far):
+        host = Host(near)
+        for _ in range(60):
+            for index in chance.sample(range(4), chance.randrange(5)):
+                done[index] += 1
+                sent.append(frame := (1, index, done[index], chance.randbytes(chance.choice([9, 400_000]))))
+                assert host.writers[index].write_frame(*frame)
+                assert host.counters[index].finish(done[index])
+            assert host.answer()
+            assert not host.channel.unsent or host.answer() is None
+            while not host.channel.flush():
+                read_all(end, far)
+        near.write([encode(1, 9, 0, b"")])
+        while not end.frames or end.frames[-1][1] != 9:
+            far.rest(0.01), read_all(end, far)
+    heard, acknowledged = [0] * 4, [0] * 4
+    for kind, index, number, payload in end.frames[:-1]:
+        if kind != ACK:
+            heard[index] = number
+            continue
+        for stream, *last in struct.iter_unpack("3q", payload):
+            acknowledged[2 * stream : 2 * stream + 2] = last
+        assert acknowledged == heard
+    assert acknowledged == done
+    assert sorted(frame for frame in end.frames[:-1] if frame[0] != ACK) == sorted(sent)
+
+
+def test_an_answer_leaves_a_reply_that_is_half_written_and_declines_what_does_not_fit():
+    with pair(socket_pair, joined=False) as (near, far):
+        host, end, wire = Host(near), Replies(), wire_of(SMALL)
+        host.writers[1].write(wire[:-1])
+        host.counters[1].finish(2)
+        assert host.answer(1) is None
+        assert not far.rest(0)
+        assert host.answer() == ([(0, len(wire_of(SMALL[:2])), True)], 56)
+        host.writers[1].write(wire[-1:])
+        assert host.answer() == ([(0, len(wire_of(SMALL[2:])), False)], 32)
+        read_all(end, far)
+        assert end.frames == [*SMALL[:2], (ACK, 0, 0, struct.pack("3q", 0, 0, 2)), SMALL[2], (ACK, 0, 0, b"")]

@@ -9,9 +9,11 @@ Replies share one link. So while several streams are at work, each may have only
 
 from __future__ import annotations
 
+import contextlib
 import os
 import socket
 import sys
+from array import array
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -22,21 +24,29 @@ from oarlock._host.reply_window import ReplyWindow
 from oarlock._io.byte_stream import ByteStream, broken, pipe_pair, tcp_pair
 from oarlock._io.channel import Channel
 from oarlock._io.chunks import narrow
-from oarlock._io.frames import pack
+from oarlock._io.frames import encode, pack
 from oarlock._io.handshake import Hello
 from oarlock._io.loop import Connection, Loop
-from oarlock._native import BatchReader, Ring
+from oarlock._native import BatchReader, Counters, Ring, answer, ask_for_short_turns
 from oarlock._os.limits import exhaustion
 from oarlock._os.reserves import has_address_space
 from oarlock._os.tcp_info import tcp_info
-from oarlock._protocol.commands import BATCH, MAX_STREAMS, RECEIPT, RECENT_S, Ack, Launched
+from oarlock._protocol.commands import (
+    ACK,
+    BATCH,
+    IS_CROWDED,
+    IS_RECEIVING,
+    MAX_STREAMS,
+    RECEIPT,
+    RECENT_S,
+    Launched,
+)
 from oarlock._protocol.spec import Spec
 from oarlock._protocol.timing import now_ns, now_s
 from oarlock._queues.memory import Load, QueueMemory, create_queue_file
 from oarlock._queues.replies import ChannelReplies, RingReplies
 from oarlock.errors import ChannelError, CorruptFrame
 
-_CROWDED = Load.CROWDED
 _READ_BYTES = 1 << 20
 _MAX_UNSENT_BYTES = 4 << 20
 """Past this, replies wait on the workers until the controller has read more."""
@@ -68,7 +78,8 @@ class _Stream:
         self.ring, self.load = memory.command_ring().ring, memory.load
         self._channels: list[Channel] = []
         self._workers: list[Connection] = []
-        self.acknowledged = [0] * table.node.count
+        self.acknowledged = array("q", [index] + [0] * table.node.count)
+        """Its latest words in an ACK."""
         self.moved_ns = 0
         self.replies: RingReplies | ChannelReplies
         if spec.transport != "auto":
@@ -103,15 +114,19 @@ class CommandRelay:
         self._file, self._doorbell = create_queue_file(table.node.count), os.eventfd(0, os.EFD_NONBLOCK)
         self._streams: dict[int, _Stream] = {}
         self._sinks: list[Ring | Callable[[bytes], object] | None] = [None] * MAX_STREAMS
+        self._rings: list[tuple[Counters, tuple[Ring, ...], array[int]]] = []
+        self._room_bytes: int | None = None
+        """What `answer` may send. None while it takes `gather` to choose."""
         self._open(0)
         self._controller = Connection(loop, Channel(link), lambda _: None, self._lose_controller)
         self._controller.on_drained = self.gather
         self._controller.set_reading(False)
         self._inboxes: Mapping[int, Forwarder] = {}
         self._link, self._batches = link, BatchReader(table.head[FED_NS:])
+        self._outlet = link.write_fd, link.tls, self._controller.channel.unsent
         info = tcp_info(link.read_fd)
         self._window = ReplyWindow(info.least_round_trip_us if info else 0)
-        self._is_receiving = False
+        self._flags = 0
         self._peak_bytes = 2 * (_MAX_UNSENT_BYTES + table.node.count * _READ_BYTES)
         """What queueing one more round of replies may take, as the buffer moves."""
         self._stopped = False
@@ -120,7 +135,10 @@ class CommandRelay:
 
     def _open(self, index: int) -> _Stream:
         stream = self._streams[index] = _Stream(self._loop, self._spec, self._table, self._file, index)
-        self._sinks[index] = stream.ring if self._spec.transport == "auto" else stream.write_to_channels
+        self._sinks[index], self._room_bytes = stream.write_to_channels, None
+        if isinstance(stream.replies, RingReplies):
+            self._sinks[index] = stream.ring
+            self._rings.append((stream.done, stream.replies.rings, stream.acknowledged))
         return stream
 
     def greet(self, store_port: int, status_table_fd: int) -> None:
@@ -139,6 +157,7 @@ class CommandRelay:
     def start(self, inboxes: Mapping[int, Forwarder]) -> None:
         """Once every worker is connected. `inboxes` reach the workers, by rank."""
         self._inboxes = inboxes
+        ask_for_short_turns()  # It often needs the core of a worker that spins.
         self._loop.on_readable(self._link.read_fd, self._read_commands)
         if not self._spec.direct:
             self._loop.on_readable(self._doorbell, self._answer_doorbell)
@@ -146,6 +165,7 @@ class CommandRelay:
 
     def _show_load(self) -> None:
         self.cpu.update()
+        self._flags = self._flags & ~IS_CROWDED | IS_CROWDED * (self.cpu.load is Load.CROWDED)
         head = self._table.head
         head[CORES], head[SPIN_PRICE], head[IS_STOLEN] = self.cpu.allowance()
         for stream in self._streams.values():
@@ -153,7 +173,7 @@ class CommandRelay:
 
     def stop(self) -> None:
         """No more commands are passed on, and no more replies."""
-        self._stopped = True
+        self._stopped, self._room_bytes = True, None
 
     @property
     def is_backed_up(self) -> bool:
@@ -181,7 +201,7 @@ class CommandRelay:
                 raise broken(error) from None
             if count == 0:
                 raise ChannelError("the controller closed it")
-            self._is_receiving = count is None
+            self._flags = self._flags & ~IS_RECEIVING if count else self._flags | IS_RECEIVING
         except ChannelError as error:
             self._controller.close()
             self._lose_controller(error)
@@ -216,54 +236,81 @@ class CommandRelay:
         return sys.maxsize
 
     def _lose_controller(self, error: ChannelError) -> None:
+        self._room_bytes = None
         self._on_fault(f"lost its link with the controller: {error}")
 
     def _answer_doorbell(self) -> None:
-        try:  # noqa: SIM105  `suppress` is three more calls, which are cold in a step.
-            os.eventfd_read(self._doorbell)
-        except BlockingIOError:
-            pass
+        """Usually all replies can go at once, which is one native call."""
+        if self._room_bytes is None:
+            with contextlib.suppress(BlockingIOError):
+                os.eventfd_read(self._doorbell)
+        elif sent := answer(
+            self._doorbell,
+            self._outlet,
+            self._rings,
+            self._room_bytes,
+            self._flags,
+            self._batches.received_bytes,
+        ):
+            if self._outlet[2]:
+                self._controller.post([])  # Has the loop write the rest.
+            return self._note_sent(*sent)
         self.gather()
+
+    def _note_sent(self, streams: list[tuple[int, int, int]], ack_bytes: int) -> None:
+        self._flags &= ~IS_RECEIVING
+        for index, size_bytes, has_moved in streams:
+            self._window.note_replies(index, size_bytes, now_s())
+            if has_moved:
+                self._streams[index].moved_ns = now_ns()
+        self._window.note_message(ack_bytes)
+        self._room_bytes = None
+        if (
+            self._rings
+            and self._controller.open
+            and not any(each.replies.is_cut for each in self._streams.values())
+        ):
+            self._room_bytes = min(map(self._room_for, self._streams))
 
     def gather(self) -> None:
         """Sends new replies and an acknowledgement. Due at every ping, so that the link is never silent."""
         self._table.head[REPLIES_OWED_NS] = 0
-        if self._stopped or self._spec.direct or (self._controller.channel.unsent and self.is_backed_up):
+        if self._stopped or self._spec.direct or self.is_backed_up:
             return
         parts: list[Any] = []
-        taken, done, moved, owing, streams = [], {}, {}, list[int](), self._streams
-        for index, stream in streams.items():
-            done[index] = stream.done.values()
+        done = {index: stream.done.values() for index, stream in self._streams.items()}
+        sizes_bytes = {}
         try:
-            for index, stream in streams.items():
-                queue, room_bytes = stream.replies, self._room_for(index) if len(streams) > 1 else sys.maxsize
-                was_cut = queue.is_cut
-                replies, done[index] = queue.peek(done[index], room_bytes)
-                if replies:
-                    parts += replies
-                    taken.append((index, replies))
-                if was_cut and not queue.is_cut:
+            for index, stream in self._streams.items():
+                was_cut = stream.replies.is_cut
+                replies, done[index] = stream.replies.peek(done[index], self._room_for(index))
+                parts += replies
+                sizes_bytes[index] = sum(map(len, replies))
+                if was_cut and not stream.replies.is_cut:
                     os.eventfd_write(self._doorbell, 1)  # For the replies that have come meanwhile.
-                for channel, since_ns in queue.late.items():
+                for channel, since_ns in stream.replies.late.items():
                     self._await_reply(channel.stream.read_fd, since_ns)
-                owing += queue.owes_news
         except ChannelError as error:
             self.stop()
             return self._on_fault(f"could not read a worker's reply: {error}")
-        for index, stream in streams.items():
-            last = done[index].copy()
-            for worker in owing:
-                last[worker] = stream.acknowledged[worker]
-            if last != stream.acknowledged:
-                moved[index], stream.acknowledged, stream.moved_ns = last, last, now_ns()
-        ack = pack(Ack(moved, self._batches.received_bytes, self.cpu.load is _CROWDED, self._is_receiving))
+        moved = self._take_moved(done)
+        ack = encode(ACK, self._flags, self._batches.received_bytes, b"".join(moved.values()))
         self._controller.post([*parts, ack])
-        # The rest can wait until the answer has left.
-        self._is_receiving = False
-        for index, replies in taken:
-            self._window.note_replies(index, sum(map(len, replies)), now_s())
-            streams[index].replies.release()
-        self._window.note_message(len(ack))
+        for stream in self._streams.values() if parts else ():
+            stream.replies.release()
+        self._note_sent([(index, size, index in moved) for index, size in sizes_bytes.items()], len(ack))
+
+    def _take_moved(self, done: dict[int, list[int]]) -> dict[int, array[int]]:
+        """`answer` may have acknowledged more than a queue knows of."""
+        moved, owing = (
+            {},
+            {worker for stream in self._streams.values() for worker in stream.replies.owes_news},
+        )
+        for index, stream in self._streams.items():
+            for worker, last in enumerate(done[index]):
+                if last > stream.acknowledged[1 + worker] and worker not in owing:
+                    stream.acknowledged[1 + worker], moved[index] = last, stream.acknowledged
+        return moved
 
     def _await_reply(self, fd: int, since_ns: int) -> None:
         def gather_once() -> None:

@@ -25,6 +25,7 @@ from oarlock._native.last_reference import *
 from oarlock._native.open_files import *
 from oarlock._native.outages import *
 from oarlock._native.outbox import *
+from oarlock._native.outlet import *
 from oarlock._native.p2p_ring import *
 from oarlock._native.packing import *
 from oarlock._native.permits import *

@@ -1,18 +1,17 @@
 from collections.abc import Callable
 from typing import TypeAlias
 
-from oarlock._native.aliases import Bytes
+from oarlock._native.outlet import _Outlet
 from oarlock._native.ring import Ring
 from oarlock._native.tls import Tls
 
-def write_batches(
-    pending: dict[int, list[bytes]], outlets: tuple[tuple[int, Tls | None, bytearray], ...], posted: Bytes, /
-) -> bool:
-    """In one step, moves each stream's frames to every outlet, and adds their size to the word `posted`.
+class BatchWriter:
+    posted_bytes: int
+    def write(self, pending: dict[int, list[bytes]], outlets: tuple[_Outlet, ...], /) -> bool:
+        """In one step, moves each stream's frames to every outlet. Returns whether any took only a part.
 
-    An outlet is a link and its unsent bytes. Returns whether it has added to those: what a link does not take
-    goes there, even if it has failed. Only one thread at a time may use the outlets.
-    """
+        For one thread at a time.
+        """
 
 def open_timer() -> int:
     """A descriptor, which is readable from when its timer expires until that is set again."""

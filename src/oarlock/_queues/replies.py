@@ -22,10 +22,10 @@ class RingReplies:
     owes_news: Sequence[int] = ()
 
     def __init__(self, memory: QueueMemory) -> None:
-        self._rings = tuple(memory.reply_ring(index).ring for index in range(len(memory.replied_bytes)))
-        self._news, self._taken_news = memory.news, [0] * len(self._rings)
+        self.rings = tuple(memory.reply_ring(index).ring for index in range(len(memory.replied_bytes)))
+        self._news, self._taken_news = memory.news, [0] * len(self.rings)
         self.late: dict[Channel, int] = {}
-        self._due = self._delivered = [0] * len(self._rings)
+        self._due = self._delivered = [0] * len(self.rings)
         self.is_cut = False
         """Whether `peek` has left replies behind. They go before any newer ones, so no worker is starved."""
 
@@ -37,7 +37,7 @@ class RingReplies:
     def collect(self) -> list[Frame]:
         """Returns new replies. Raises `ChannelError`."""
         # Ctrl-C can land just after a call, which would lose the replies, but not after unpacking.
-        (frames,) = map(self._rings[0].gather, [self._rings])
+        (frames,) = map(self.rings[0].gather, [self.rings])
         return frames
 
     def peek(self, done: list[int], room_bytes: int) -> tuple[Sequence[bytes | memoryview], list[int]]:
@@ -49,13 +49,13 @@ class RingReplies:
             self.is_cut, room_bytes = False, sys.maxsize
         if not self.is_cut:
             self._due = done
-        replies, self.is_cut = self._rings[0].peek(self._rings, room_bytes, self.is_cut)
+        replies, self.is_cut = self.rings[0].peek(self.rings, room_bytes, self.is_cut)
         if not self.is_cut:
             self._delivered = self._due
         return replies, self._delivered
 
     def release(self) -> None:
-        self._rings[0].release(self._rings)
+        self.rings[0].release(self.rings)
 
 
 class ChannelReplies:

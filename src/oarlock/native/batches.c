@@ -1,12 +1,13 @@
 /* Both ends of a link's commands: the controller writes batches, and a relay passes them on to its rings. */
 #include "byte_stream.h"
 #include "objects.h"
+#include "outlet.h"
 #include "ring.h"
 #include <structmember.h>
 #include <sys/timerfd.h>
 
 enum { BATCH = 15, MAX_STREAMS = 16 }; /* As in _protocol/commands.py. */
-enum { MOST_FRAMES = 62, MOST_PARTS = MAX_STREAMS * (1 + MOST_FRAMES) }; /* Linux takes 1,024 parts. */
+enum { MOST_FRAMES = MOST_PARTS / MAX_STREAMS - 2 }; /* More of one stream's are joined first. */
 enum { SHORT_BYTES = 32 << 10 }; /* A write of up to this keeps the GIL, which may be slow to come back. */
 enum { GLANCE_BYTES = 16 << 10, TURN_BYTES = 1 << 20, WAKE_GAP_NS = 500000 };
 
@@ -14,9 +15,14 @@ static PyObject *join_name, *no_bytes;
 
 typedef struct {
     Header headers[MAX_STREAMS];
-    struct iovec parts[MOST_PARTS];
-    size_t batches, count, size;
+    size_t batches;
+    Parts parts;
 } Batches;
+
+typedef struct {
+    PyObject_HEAD
+    long long posted_bytes;
+} BatchWriter;
 
 /* Moves the stream's frames to `kept`, and adds them to `all`. */
 static bool take_batch(Batches *all, PyObject *stream, PyObject *frames, PyObject *kept) {
@@ -28,61 +34,54 @@ static bool take_batch(Batches *all, PyObject *stream, PyObject *frames, PyObjec
         (joined ? PyList_Append(kept, joined) : PyList_SetSlice(kept, first, first, frames)))
         return false;
     Header *header = &all->headers[all->batches++];
-    all->parts[all->count++] = (struct iovec){header, sizeof *header};
-    size_t size = 0;
+    add_part(&all->parts, header, sizeof *header);
+    size_t before = all->parts.size;
     for (Py_ssize_t i = first; i < PyList_GET_SIZE(kept); i++) {
         PyObject *part = PyList_GET_ITEM(kept, i);
         REQUIRE(PyBytes_CheckExact(part));
-        all->parts[all->count++] = (struct iovec){PyBytes_AS_STRING(part), PyBytes_GET_SIZE(part)};
-        size += PyBytes_GET_SIZE(part);
+        add_part(&all->parts, PyBytes_AS_STRING(part), PyBytes_GET_SIZE(part));
     }
-    *header = make_header(BATCH, PyLong_AsLong(stream), size, 0, 0), all->size += sizeof *header + size;
+    *header = make_header(BATCH, PyLong_AsLong(stream), all->parts.size - before, 0, 0);
     return !PyList_SetSlice(frames, 0, count, NULL);
 }
 
-static bool queue_rest(const Batches *all, size_t written, PyObject *unsent) {
-    size_t at = PyByteArray_GET_SIZE(unsent);
-    if (PyByteArray_Resize(unsent, at + all->size - written)) return false;
-    for (const struct iovec *part = all->parts; part < all->parts + all->count; part++) {
-        size_t skipped = MIN(written, part->iov_len);
-        memcpy(PyByteArray_AS_STRING(unsent) + at, (char *)part->iov_base + skipped, part->iov_len - skipped);
-        at += part->iov_len - skipped, written -= skipped;
+static PyObject *py_write(BatchWriter *self, ARGUMENTS) {
+    PyObject *pending, *links, *stream, *frames;
+    PARSE("oo", &pending, &links);
+    REQUIRE(PyDict_CheckExact(pending) && PyTuple_CheckExact(links) &&
+            PyTuple_GET_SIZE(links) <= MAX_MEMBERS);
+    Owned *kept = PyList_New(0);
+    if (!kept) return NULL;
+    Batches all;
+    all.batches = all.parts.count = all.parts.size = 0;
+    for (Py_ssize_t at = 0; PyDict_Next(pending, &at, &stream, &frames);)
+        if (!take_batch(&all, stream, frames, kept)) return NULL;
+    if (!all.batches) Py_RETURN_FALSE;
+    size_t count = PyTuple_GET_SIZE(links);
+    Outlet outlets[count + 1];
+    for (size_t i = 0; i < count; i++)
+        if (!parse_outlet(PyTuple_GET_ITEM(links, i), outlets + i)) return NULL;
+    PyThreadState *thread = all.parts.size > SHORT_BYTES ? PyEval_SaveThread() : NULL;
+    for (size_t i = 0; i < count; i++) write_to(outlets + i, &all.parts);
+    retake_gil(thread);
+    bool has_rest = false;
+    for (size_t i = 0; i < count; i++) {
+        if (!queue_rest(outlets + i, &all.parts)) return NULL;
+        has_rest |= outlets[i].written < all.parts.size;
     }
-    return true;
+    self->posted_bytes += all.parts.size;
+    return PyBool_FromLong(has_rest);
 }
 
-static PyObject *py_write_batches(PyObject *module, ARGUMENTS) {
-    PyObject *pending, *outlets, *stream, *frames;
-    Buffer posted = {0};
-    PARSE("oow", &pending, &outlets, &posted);
-    REQUIRE(PyDict_CheckExact(pending) && PyTuple_CheckExact(outlets) && posted.len == sizeof(int64_t));
-    Owned *kept = PyList_New(0);
-    Batches all;
-    all.batches = all.count = all.size = 0;
-    for (Py_ssize_t at = 0; kept && PyDict_Next(pending, &at, &stream, &frames);)
-        if (!take_batch(&all, stream, frames, kept)) return NULL;
-    bool has_rest = false;
-    for (Py_ssize_t i = 0; all.size && i < PyTuple_GET_SIZE(outlets); i++) {
-        int fd;
-        Tls *tls;
-        PyObject *outlet = PyTuple_GET_ITEM(outlets, i), *unsent;
-        REQUIRE(PyTuple_CheckExact(outlet));
-        if (!parse(&PyTuple_GET_ITEM(outlet, 0), PyTuple_GET_SIZE(outlet), "dto", &fd, &tls, &unsent))
-            return NULL;
-        REQUIRE(PyByteArray_CheckExact(unsent));
-        ssize_t written = 0;
-        if (!PyByteArray_GET_SIZE(unsent)) {
-            PyThreadState *thread = all.size > SHORT_BYTES ? PyEval_SaveThread() : NULL;
-            written = write_link(fd, tls, all.parts, all.count);
-            retake_gil(thread);
-        }
-        if (written == (ssize_t)all.size) continue;
-        if (!queue_rest(&all, MAX(written, 0), unsent)) return NULL;
-        has_rest = true;
-    }
-    *(int64_t *)posted.buf += all.size;
-    return kept ? PyBool_FromLong(has_rest) : NULL;
-}
+static PyMemberDef writer_members[] = {
+    {"posted_bytes", T_LONGLONG, offsetof(BatchWriter, posted_bytes), READONLY}, {NULL}};
+static PyMethodDef writer_methods[] = {EXPORT(write), {NULL}};
+static PyTypeObject BatchWriterType = {.tp_name = "oarlock._native.BatchWriter",
+                                       .tp_basicsize = sizeof(BatchWriter),
+                                       .tp_new = PyType_GenericNew,
+                                       .tp_members = writer_members,
+                                       .tp_methods = writer_methods,
+                                       .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
 
 static PyObject *py_open_timer(PyObject *module, ARGUMENTS) {
     int fd = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
@@ -219,8 +218,8 @@ static PyTypeObject BatchReaderType = {.tp_name = "oarlock._native.BatchReader",
                                        .tp_methods = methods,
                                        .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};
 
-static PyMethodDef functions[] = {EXPORT(write_batches), EXPORT(open_timer), EXPORT(set_timer), {NULL}};
+static PyMethodDef functions[] = {EXPORT(open_timer), EXPORT(set_timer), {NULL}};
 ON_IMPORT(module) {
     return INTERN(join) || !(no_bytes = PyBytes_FromString("")) || PyModule_AddFunctions(module, functions) ||
-           PyModule_AddType(module, &BatchReaderType);
+           PyModule_AddType(module, &BatchWriterType) || PyModule_AddType(module, &BatchReaderType);
 }

@@ -74,7 +74,9 @@ PyObject *marshal_flat(PyObject *head, PyObject *values, size_t limit_bytes) {
     Owned *flat = parts ? without_arrays(values, &tail) : NULL;
     Owned *body = flat ? PyMarshal_WriteObjectToString(flat, MARSHAL_VERSION) : NULL;
     if (!body) return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-    size_t size = PyBytes_GET_SIZE(head) + PyBytes_GET_SIZE(body);
+    Buffer start = {0};
+    if (PyObject_GetBuffer(head, &start, PyBUF_SIMPLE)) return NULL;
+    size_t size = start.len + PyBytes_GET_SIZE(body);
     if ((tail.count && !insert_padding(parts, 0, &size)) || PyList_Insert(parts, 0, body) ||
         PyList_Insert(parts, 0, head))
         return NULL;

@@ -154,8 +154,7 @@ static PyObject *py_gather(Ring *self, ARGUMENTS) {
     return all;
 }
 
-/* Appends views of the whole frames before `seen` while there is room, and leaves `wanted` where they end. */
-static bool peek(Ring *self, PyObject *views, uint64_t *room_bytes, bool *is_cut) {
+bool find_whole_frames(Ring *self, uint64_t *room_bytes, bool *is_cut) {
     Cursor c = cursor(self);
     uint64_t end = self->seen;
     Expected any = {.most = c.capacity - sizeof(Header)};
@@ -165,7 +164,14 @@ static bool peek(Ring *self, PyObject *views, uint64_t *room_bytes, bool *is_cut
         if (header.length > end - c.at - sizeof header || (*is_cut = !*room_bytes)) break;
         *room_bytes -= MIN(*room_bytes, sizeof header + header.length);
     }
-    self->wanted = c.at;
+    return self->wanted = c.at, true;
+}
+
+/* Appends views of those. */
+static bool peek(Ring *self, PyObject *views, uint64_t *room_bytes, bool *is_cut) {
+    if (!find_whole_frames(self, room_bytes, is_cut)) return false;
+    Cursor c = cursor(self);
+    c.at = self->wanted;
     for (uint64_t at = self->position, size; at < c.at; at += size) {
         size = MIN(c.at - at, c.capacity - at % c.capacity);
         PyObject *view = PyMemoryView_FromMemory(c.data + at % c.capacity, size, PyBUF_READ);

@@ -21,4 +21,6 @@ void look_for_more(Ring *ring, size_t enough);
 /* The header of a frame that is whole before `seen`, with `payload` at its payload. Then `consumed` is due.
    If there is none, it returns INCOMPLETE, and `wait` waits for one. Raises for any other outcome. */
 Parsed next_header(Ring *ring, Header *header, Cursor *payload);
+/* Leaves `wanted` where the whole frames before `seen` end, or after the one that fills the room. */
+bool find_whole_frames(Ring *ring, uint64_t *room_bytes, bool *is_cut);
 void consumed(Ring *ring, Cursor *to);

@@ -89,7 +89,7 @@ static struct timespec *as_timespec(struct timespec *to, int64_t ns) {
 
 /* Since Linux 6.12 a thread that asks for short turns runs sooner after it wakes. Its share stays the same.
  */
-static bool ask_for_short_turns(void) {
+bool ask_for_short_turns(void) {
     struct {
         uint32_t size, policy;
         uint64_t flags, priorities, turn_ns, deadline_ns, period_ns;

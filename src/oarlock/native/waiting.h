@@ -27,6 +27,7 @@ static inline Counter *counter(CounterArray array, size_t i) {
 bool place_counters(CounterArray *array, Py_buffer *memory, size_t index);
 
 int64_t now_ns(void);
+bool ask_for_short_turns(void);
 void publish(Counter *counter, int64_t value);
 /* Wakes all who sleep. If all only poll, it wakes FAN_OUT of them: see ring.c. */
 enum { FAN_OUT = 8 };

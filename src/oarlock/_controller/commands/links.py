@@ -12,7 +12,6 @@ import contextlib
 import operator
 import os
 import threading
-from array import array
 from collections.abc import Callable
 from time import monotonic
 from typing import Protocol
@@ -27,9 +26,18 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import MAX_PAYLOAD_BYTES, MESSAGE, Frame, encode, hangup, unpack
 from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
-from oarlock._native import LinkReader, Tls, open_timer, set_timer, write_batches
+from oarlock._native import BatchWriter, LinkReader, Tls, open_timer, set_timer
 from oarlock._os.locks import interruptible
-from oarlock._protocol.commands import FREE, FROM_RELAY, RECEIPT, SEND, TURN_BYTES, Ack
+from oarlock._protocol.commands import (
+    ACK,
+    FREE,
+    FROM_RELAY,
+    IS_CROWDED,
+    IS_RECEIVING,
+    RECEIPT,
+    SEND,
+    TURN_BYTES,
+)
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S, SUSPECT_S, RunningClock, now_s
@@ -103,10 +111,10 @@ class CommandLinks:
         self._owner = owner
         self._hosts: list[_Host] = []
         self._outlets: tuple[tuple[int, Tls | None, bytearray], ...] = ()
-        """Of the open hosts, for `write_batches`."""
+        """Of the open hosts, for the writer."""
         self._pending: dict[int, list[bytes]] = {}
         """By stream. Replaced, and never changed."""
-        self._posted_bytes = array("q", [0])
+        self._writer = BatchWriter()
         self._receipt_bytes = _LONE_RECEIPT_BYTES
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
@@ -214,7 +222,7 @@ class CommandLinks:
             return self._owner.soon(self._write)
         with self._lock:
             try:
-                if write_batches(self._pending, self._outlets, self._posted_bytes):
+                if self._writer.write(self._pending, self._outlets):
                     self._write_unsent()
                 self._written_at_s = monotonic()
             except MemoryError as error:
@@ -291,16 +299,18 @@ class CommandLinks:
         # Acknowledgements that queue behind replies are old, and say nothing of the way down.
         results, is_heard = self._owner.results, not frames
         for frame in frames:
-            if frame[0] != MESSAGE:
+            if (kind := frame[0]) == ACK:
+                _, flags, received_bytes, payload = frame
+                words, node = memoryview(payload).cast("q").tolist(), host.node
+                for at in range(0, len(words), 1 + node.count):
+                    results.acknowledge(words[at], node.first, words[at + 1 : at + 1 + node.count])
+                host.has_joined, host.is_crowded = True, flags & IS_CROWDED != 0
+                if received_bytes > host.acknowledged_bytes or flags & IS_RECEIVING:
+                    host.acknowledged_bytes, is_heard = received_bytes, True
+            elif kind != MESSAGE:
                 results.hear(frame)
                 is_heard = True
-            elif type(message := unpack(frame[3], FROM_RELAY)) is Ack:
-                host.has_joined, host.is_crowded = True, message.is_crowded
-                for stream, done in message.done.items():
-                    results.acknowledge(stream, host.node.first, done)
-                if message.received_bytes > host.acknowledged_bytes or message.is_receiving:
-                    host.acknowledged_bytes, is_heard = message.received_bytes, True
-            elif isinstance(message, Ended):
+            elif isinstance(message := unpack(frame[3], FROM_RELAY), Ended):
                 self._hear_ending(host, message.cause)
         if has_bytes or host.channel.stream.tls:  # Part of a TLS record counts as no bytes.
             host.owes_bytes.renew()
@@ -333,7 +343,7 @@ class CommandLinks:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
         self._go_on()
         self._batch_ns = _CROWDED_BATCH_NS if any(host.is_crowded for host in self._hosts) else _BATCH_NS
-        (posted_bytes,) = self._posted_bytes
+        posted_bytes = self._writer.posted_bytes
         for host in self._hosts:
             host.owes_bytes.start()
             if host.acknowledged_bytes < posted_bytes:
