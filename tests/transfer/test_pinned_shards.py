@@ -17,6 +17,7 @@ import oarlock
 from oarlock._codec.tensor_slices import SliceReader
 from oarlock._controller.transfer import checkpoints, shard_names
 from oarlock._controller.transfer.pins import Pins
+from tests.support import sessions
 from tests.support.fleet import status_of, until
 from tests.transfer.faults import plant
 from tests.transfer.test_pins import LARGE, load_into, lose_a_session, served, set_up, versions, write
@@ -103,6 +104,37 @@ def test_a_pinned_shard_is_not_evicted_until_its_supervisor_closes(tmp_path, mon
         until(lambda: crowd_out(host, 5) or kept_mib(host) == 5 + 5, 60)
 
 
+def test_pinned_shards_exceed_the_default_limit_only_while_memory_is_plentiful(tmp_path, monkeypatch):
+    def set_available(mib):
+        (tmp_path / "next").write_text(str(mib))
+        (tmp_path / "next").replace(file)
+
+    file = tmp_path / "available"
+    set_available(1000)
+    (tmp_path / "sitecustomize.py").write_text(f"""if True:
+        from oarlock._os import cpu_limits
+        cpu_limits.usable_memory_bytes = lambda: 48 << 20
+        cpu_limits.available_memory_bytes = lambda: int(open({str(file)!r}).read()) << 20
+    """)
+    monkeypatch.setenv("PYTHONPATH", sessions.environment(tmp_path)["PYTHONPATH"])
+    folder = write(tmp_path / "model", 1, 2 * LARGE)
+    with (
+        oarlock.local_fleet(1, 2) as fleet,
+        oarlock.Supervisor(partial(set_up, folder), 1, hosts=fleet.hosts) as supervisor,
+    ):
+        [host] = fleet.hosts
+        assert served(supervisor) == {1}
+        for available_mib, expected_mib in (1000, 16), (5, 0), (1000, 16):
+            set_available(available_mib)
+            until(lambda: kept_mib(host) == expected_mib, 20)  # noqa: B023
+        crowd_out(host, 3)
+        shutil.rmtree(folder)
+        lose_a_session(supervisor)
+        assert (served(supervisor), kept_mib(host)) == ({1}, 16)
+        supervisor.close()
+        until(lambda: kept_mib(host) == 0, 20)
+
+
 def test_the_pins_of_a_program_that_dies_go_with_it(tmp_path, monkeypatch):
     script = (
         "import sys, oarlock\n"
@@ -148,7 +180,7 @@ def test_first_runs_that_overlap_hash_once(tmp_path, monkeypatch, first_fails):
     def hash_slowly(values, *rest):
         if values:
             hashed.append(values)
-            until(lambda: len(looked) == len(sessions), 60)
+            until(lambda: len(looked) == len(all_three), 60)
             if first_fails and len(hashed) == 1:
                 raise InterruptedError
         return digests_of(values, *rest)
@@ -164,8 +196,8 @@ def test_first_runs_that_overlap_hash_once(tmp_path, monkeypatch, first_fails):
     monkeypatch.setattr(shard_names, "digests_of", hash_slowly)
     write(tmp_path, 1, LARGE)
     with oarlock.Session(1) as a, oarlock.Session(1) as b, oarlock.Session(1) as c:
-        sessions, all_done = [a, b, c], threading.Barrier(3)
+        all_three, all_done = [a, b, c], threading.Barrier(3)
         with ThreadPoolExecutor(3) as pool:
-            loads = [pool.submit(load, each) for each in sessions]
+            loads = [pool.submit(load, each) for each in all_three]
     assert [each.result() for each in loads if not each.exception()] == [{1}] * (3 - first_fails)
     assert len(hashed) == 1 + first_fails

@@ -3,6 +3,9 @@
 An entry is a memory file that a worker fills and then seals, so that nobody can change it. It has no path,
 and goes when the agent and the workers that map it have let go. The agent never reads or checks the bytes:
 whoever uses them does. A kept entry makes way for newer ones, unless a supervisor has pinned it.
+
+A model is often most of its hosts' memory, and costs the cache none while workers map it. So unless the
+operator has set a limit, pinned entries may exceed the usual one, for as long as memory is plentiful.
 """
 
 from __future__ import annotations
@@ -25,7 +28,7 @@ from oarlock._io.fd_passing import FdSocket
 from oarlock._io.frames import Frame, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
-from oarlock._os.cpu_limits import usable_memory_bytes
+from oarlock._os import cpu_limits
 from oarlock._protocol.shard_cache import (
     CHUNK_INDEX,
     DROP,
@@ -40,19 +43,19 @@ from oarlock._protocol.shard_cache import (
     Lookup,
     Pin,
 )
+from oarlock._protocol.timing import PING_S
 from oarlock.errors import ChannelError
 
 MAX_ENTRIES = 4096
 _MESSAGES_A_TURN, _MOST_QUEUED = 64, 1 << 16
 _RECEIVING_S = 1.0
 """An unfinished entry is announced to others only if it has grown this recently."""
-_FREEING_BYTES_S = 2 << 30
-"""Of small pages. The agent may be the last to let go of all that a lost session had, and must not stall."""
+_SLOW_TO_FREE_BYTES, _FREEING_GAP_S = 64 << 20, 0.001
 
 
 def capacity_bytes(variable: str) -> int:
     if not (setting := os.environ.get(variable)):
-        return usable_memory_bytes() // 4
+        return cpu_limits.usable_memory_bytes() // 4
     if not setting.isdecimal():
         sys.exit(f"oarlock agent: {variable} must be a whole number of MiB, not {setting!r}")
     return int(setting) << 20
@@ -70,7 +73,7 @@ class ShardCache:
         self._offered: dict[int, Entry] = {}
         """Entries that a worker is filling, or has filled and still offers. By their pipes."""
         self._pins: dict[object, dict[str, bool]] = {}
-        self._freed_at_s = 0.0
+        self._unwanted, self._is_elastic = list[Entry](), not os.environ.get("OARLOCK_KEEP_MIB")
         self._handlers: dict[str, Callable[..., None]] = {
             FIND: self._find,
             FILL: self._fill,
@@ -80,6 +83,7 @@ class ShardCache:
             OFFER: saved.offer,
         }
         loop.on_readable(self._inbox.fd, self._hear_workers)
+        loop.every(PING_S, self._review)
 
     def admit(self, hello: Hello) -> Admission:
         """Takes a connection from a controller, or from a worker on any host."""
@@ -99,15 +103,30 @@ class ShardCache:
         Connection(self._loop, Channel(stream), hear, lambda _: self._change_pins(stream, {}))
 
     def _change_pins(self, owner: object, names: dict[str, bool]) -> None:
-        """Also keeps those on offer that did not fit, or made way before their pin had come."""
         before = self._pins.pop(owner, {})
         self._pins |= {owner: names} if names else {}
-        pinned = set[str]().union(*self._pins.values())
-        for name in (before.keys() - pinned) & self._kept.keys():
+        for name in (before.keys() - self._pinned()) & self._kept.keys():
             if not before[name]:
                 self._evict(name)
-        for entry in [*self._offered.values()]:
-            if entry.name in pinned and entry.name not in self._kept:
+        self._review()
+
+    def _pinned(self) -> set[str]:
+        return set[str]().union(*self._pins.values())
+
+    def _may_exceed(self) -> bool:
+        return (
+            self._is_elastic and cpu_limits.available_memory_bytes() > cpu_limits.usable_memory_bytes() // 8
+        )
+
+    def _review(self) -> None:
+        """Lets go of any excess that must go, and keeps the pinned entries on offer that did not fit."""
+        if self.kept_bytes > self.capacity_bytes:
+            pinned, may_exceed = self._pinned(), self._may_exceed()
+            for name in sorted(self._kept, key=pinned.__contains__):
+                if self.kept_bytes > self.capacity_bytes and not (may_exceed and name in pinned):
+                    self._evict(name)
+        for entry in [each for each in self._offered.values() if each.name not in self._kept]:
+            if any(entry.name in names for names in self._pins.values()):
                 self._make_room_for(entry)
 
     def _holdings(self, names: list[str]) -> Holdings:
@@ -174,10 +193,20 @@ class ShardCache:
         self._loop.on_readable(pipe, None)
         os.close(pipe)
         (entry := self._offered.pop(pipe)).release()
-        if self._kept.get(entry.name) is not entry:
-            if (wait_s := self._freed_at_s - (now_s := time.monotonic())) > 1:
-                self._loop.after(wait_s, partial(bool, entry))
-            self._freed_at_s = now_s + max(wait_s, 0) + entry.size_bytes / _FREEING_BYTES_S
+        self._let_go(entry)
+
+    def _let_go(self, entry: Entry) -> None:
+        """Freeing small pages takes a third of a second for each GB, so the loop turns between entries."""
+
+        def free_one() -> None:
+            self._unwanted.pop()
+            if self._unwanted:
+                self._loop.after(_FREEING_GAP_S, free_one)
+
+        if entry.size_bytes >= _SLOW_TO_FREE_BYTES:
+            self._unwanted.append(entry)
+            if len(self._unwanted) == 1:
+                self._loop.after(_FREEING_GAP_S, free_one)
 
     def _keep(self, name: str, fd: int) -> None:
         if name in self._kept and os.path.sameopenfile(self._kept[name].fd, fd):
@@ -187,14 +216,16 @@ class ShardCache:
 
     def _make_room_for(self, entry: Entry) -> None:
         """And keeps it. If it would not fit beside the pinned ones, nothing changes."""
-        name, pinned = entry.name, set[str]().union(*self._pins.values())
+        if not entry.is_whole:
+            return
+        name, pinned = entry.name, self._pinned()
         staying = [self._kept[each].size_bytes for each in self._kept.keys() & pinned if each != name]
-        is_full = sum(staying) + entry.size_bytes > self.capacity_bytes or len(staying) >= self._max_entries
-        if is_full or not entry.is_whole:
+        exceeds = sum(staying) + entry.size_bytes > self.capacity_bytes
+        if len(staying) >= self._max_entries or (exceeds and not (name in pinned and self._may_exceed())):
             return
         if name in self._kept:
             self._evict(name)
-        while (
+        while len(self._kept) > len(staying) and (
             self.kept_bytes + entry.size_bytes > self.capacity_bytes or len(self._kept) >= self._max_entries
         ):
             self._evict(next(each for each in self._kept if each not in pinned))
@@ -211,4 +242,5 @@ class ShardCache:
                 self._withdraw(pipe)
 
     def _evict(self, name: str) -> None:
-        self.kept_bytes -= self._kept.pop(name).size_bytes
+        self._let_go(entry := self._kept.pop(name))
+        self.kept_bytes -= entry.size_bytes
