@@ -7,7 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from chaos import maintenance, plan, planted_bugs, remote, saves, sweep, updates
+from chaos import maintenance, plan, planted_bugs, remote, saves, services, sweep, updates
 from chaos.checks import verdict
 from chaos.record import History
 
@@ -22,6 +22,8 @@ def draw(seed, max_workers):
         return maintenance.draw(seed)
     if seed >= saves.FIRST_SEED:
         return saves.draw(seed)
+    if seed >= services.FIRST_SEED:
+        return services.draw(seed)
     return updates.draw(seed) if seed >= updates.FIRST_SEED else plan.draw(seed, max_workers)
 
 
@@ -31,6 +33,7 @@ def run_sweep(options):
         seeds = [
             *seeds,
             *(updates.FIRST_SEED + seed for seed in seeds[4::5]),
+            *(services.FIRST_SEED + seed // 5 for seed in seeds[4::5]),
             *(saves.FIRST_SEED + seed // 5 for seed in seeds[4::5]),
             *(maintenance.FIRST_SEED + seed // 10 for seed in seeds[9::10]),
         ]

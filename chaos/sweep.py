@@ -14,6 +14,7 @@ from chaos.plan import summary
 
 PATIENCE_S = 300
 CONDUCTORS = {"update": "chaos.updates", "save": "chaos.saves", "maintenance": "chaos.maintenance"}
+CONDUCTORS |= {"service": "chaos.services"}
 
 
 def run(plan, folder, own_session=False):

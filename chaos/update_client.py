@@ -103,17 +103,21 @@ class Model:
 
 
 class Program:
-    def __init__(self, folder, plan, hosts):
+    model = Model
+
+    def __init__(self, folder, plan, hosts, **options):
         self.plan, self.recorder = plan, Recorder(folder, "supervisor")
         self.epochs, self.versions, self.models = itertools.count(), itertools.count(1), []
         self.stopped = threading.Event()
         settings = {name: plan[name] for name in ("workers", "replicas", "standby", "shadow")}
-        self.supervisor = oarlock.Supervisor(self.set_up, hosts=hosts, patience_s=PATIENCE_S, **settings)
+        self.supervisor = oarlock.Supervisor(
+            self.set_up, hosts=hosts, patience_s=PATIENCE_S, **settings, **options
+        )
 
     def set_up(self, session):
         hosts, epoch = [each.host for each in session.members], next(self.epochs)
         self.recorder.write("session", epoch=epoch, generation=session.generation, hosts=hosts)
-        self.models.append(model := Model(epoch, session, self.recorder))
+        self.models.append(model := self.model(epoch, session, self.recorder))
         return model
 
     def request(self, key=None):

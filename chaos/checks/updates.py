@@ -14,19 +14,25 @@ def _answers(history):
     return [call for call in history.supervisor.calls("request") if call.get("versions")]
 
 
+def _between_steps(history):
+    return [each for each in history.supervisor.calls("update") if each.get("between") == "steps"]
+
+
 def whole_weights(history):
-    """All steps of a `use` block see one version, in every layer on every rank."""
+    """All steps of a `use` block see one version on every rank, but for updates that go between steps."""
+    may_come = {each["version"] for each in _between_steps(history)}
     for each in _answers(history):
-        if len(seen := set(each["versions"])) > 1:
-            yield f"one request to session {each['epoch']} saw versions {sorted(seen)}"
+        seen = each["versions"]
+        if any(new != old and not (new > old and new in may_come) for old, new in itertools.pairwise(seen)):
+            yield f"one request to session {each['epoch']} saw versions {sorted(set(seen))}"
 
 
 def old_weights(history):
-    """None serve once an update has returned, or once a request has seen an update that succeeds."""
+    """None serve once an update has returned, or once a request has seen one that goes between requests."""
     answers = _answers(history)
     for update in (each for each in history.supervisor.calls("update") if each["ok"]):
-        version = update["version"]
-        since = min([update["end"], *(each["end"] for each in answers if version in each["versions"])])
+        version, seers = update["version"], () if update.get("between") == "steps" else answers
+        since = min([update["end"], *(each["end"] for each in seers if version in each["versions"])])
         for each in answers:
             if each["begin"] > since and (old := min(each["versions"])) < version:
                 yield f"session {each['epoch']} served version {old} after version {version}"
@@ -86,12 +92,19 @@ def _had_to_end(history, call):
     return any(call["begin"] - BOUND_S < each["t"] < call["end"] for each in fatal)
 
 
+def _met_half_an_update(history, call):
+    """One that goes between steps, and then fails, must end the sessions that have half of it."""
+    failed = (each for each in _between_steps(history) if each["error"])
+    is_beside = any(call["begin"] < each["end"] and each["begin"] < call["end"] for each in failed)
+    return is_beside and call["call"] == "request" and call["error"]["type"] == "SessionClosed"
+
+
 def alarms(history):
     """A call fails only with a session that a fault has struck, or of an error that was meant for it."""
     raised_in = {each["version"] for each in history.faults if each["kind"] == "raise"}
     for call in history.supervisor.failures():
         if call["error"]["ending"]:
-            is_excused = _had_to_end(history, call)
+            is_excused = _had_to_end(history, call) or _met_half_an_update(history, call)
         elif call["call"] == "request":
             is_excused = _waited_for_a_failed_set_up(history, call)
         else:
@@ -110,7 +123,7 @@ def recovery(history):
         yield "no request saw the last update"
 
 
-def verdict(history):
+def verdict(history, *more_checks):
     checks = (
         whole_weights,
         old_weights,
@@ -120,6 +133,7 @@ def verdict(history):
         recovery,
         run.leftovers,
         run.secrecy,
+        *more_checks,
     )
     found = {check.__name__: list(itertools.islice(check(history), MAX_SHOWN)) for check in checks}
     updates = history.supervisor.calls("update")
