@@ -11,6 +11,7 @@ import oarlock
 from oarlock._controller.supervision import watch
 from tests.fleet.test_replicas import models, replicated
 from tests.fleet.test_update import Held, Model, ask, await_standby, serving
+from tests.support import sessions as rig
 from tests.support.fleet import until
 
 
@@ -45,7 +46,7 @@ def test_a_replica_that_fails_every_request_gets_few_and_is_replaced(catches):
             outcomes.append(fails(supervisor, catches=catches))
             time.sleep(0.002)
         assert sum(outcomes) <= 6 + len(outcomes) // 200
-        assert "ejected" in str(reported[0]) and reported[0].generation == broken.session.generation
+        assert "KeyError" in str(reported[0]) and reported[0].generation == broken.session.generation
         until(lambda: broken.session.ending and supervisor.serving == 3, 60)
         assert models(supervisor) > {*sound} and not any(fails(supervisor) for _ in range(30))
 
@@ -66,6 +67,7 @@ def test_an_ejected_session_gets_no_new_request_and_finishes_those_that_it_has()
         with supervisor.use() as model:
             supervisor.eject(model, "its answers are NaN")
             assert not supervisor.is_serving(model) and model.answer() == 0
+            assert serving(supervisor) is not model
         assert serving(supervisor) is not model
         supervisor.eject(model, "again")
         until(lambda: model.session.ending and reported, 60)
@@ -73,6 +75,19 @@ def test_an_ejected_session_gets_no_new_request_and_finishes_those_that_it_has()
         assert 'oarlock_switches_total{reason="ejected",session="ejecting"} 1.0' in oarlock.metrics()
         with pytest.raises(TypeError, match="reason"):
             supervisor.eject(model, None)
+
+
+def test_a_host_whose_sessions_keep_being_ejected_is_left():
+    def check(model):
+        model.session.on(1).call(divmod, 1, model.session.members[1].host != bad[0]).get()
+
+    def set_up(session):
+        bad.append(session.members[1].host)
+        return Model(session)
+
+    bad = []
+    with rig.fleet_of(1, 1, 1) as hosts, replicated(1, set_up, 2, hosts=hosts, check=check, on_failure=id):
+        until(lambda: bad[-1] != bad[0], 60)
 
 
 def test_a_state_that_several_sessions_share_is_ejected_only_inside_its_block():

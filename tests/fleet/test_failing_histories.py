@@ -37,7 +37,7 @@ class Service:
 
     def turn(self):
         roster = self.roster
-        self.failing.review(roster.serving, roster.router.probes, roster.replicas_wanted, self.now)
+        self.failing.review(roster, self.now)
         for _ in range(roster.missing):
             session = StandIn(str(next(self.order)), 0)
             session._streams = session.exclusive = session

@@ -19,7 +19,7 @@ class StandIn:
         self.members, self._placement = [SimpleNamespace(host=host)], SimpleNamespace(is_draining=False)
         self.ending, self.is_silent, self.weights, self.generation = None, False, weights, ""
         self._is_suspect = lambda: self.is_silent
-        results = SimpleNamespace(failures=SimpleNamespace(counts=[0]))
+        results = SimpleNamespace(failures=SimpleNamespace(counts=[0], latest=None))
         self._generation = SimpleNamespace(cause=None, meter=SimpleNamespace(), results=results)
 
 

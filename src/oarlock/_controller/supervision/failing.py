@@ -18,6 +18,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from oarlock._controller.supervision.replica import Replica
+from oarlock._controller.supervision.roster import Roster
 
 _WINDOWS = 8, 100
 """A replica's last few requests show a sudden fault, and its last hundred one that is only frequent."""
@@ -106,16 +107,16 @@ class Failing:
         self._failed_on: dict[int, _Record | None] = {}
         """By key, where its last request failed, or None if the one before failed elsewhere."""
 
-    def review(self, serving: Sequence[Replica[Any]], probes: list[Any], wanted: int, now: float) -> None:
-        """Shuns and ejects replicas, and adds those that are due a probe to `probes`."""
-        known = self._records
-        self._records = {each: known.get(each) or _Record(each.failed_commands) for each in serving}
+    def review(self, roster: Roster[Any], now: float) -> None:
+        """Shuns and ejects replicas, and gives the router those that are due a probe."""
+        known, serving = self._records, roster.serving
+        self._records = {each: known.get(each) or _Record(sum(each.failures.counts)) for each in serving}
         ended = [self._read(*each) for each in self._records.items()]
         for replica, record in self._records.items():
             if record.trial:
                 for outcomes in ended:
                     record.trial.peers.add(outcomes)
-                self._try(replica, record, probes, wanted, now)
+                self._try(replica, record, roster, now)
         for (replica, record), outcomes in zip(self._records.items(), ended, strict=True):
             if any(outcomes) and not record.trial:
                 self._judge(replica, record, now)
@@ -128,7 +129,7 @@ class Failing:
         """
         queue = replica.blocks.outcomes
         ended = [queue.popleft() for _ in range(len(queue))]
-        before, record.failed_commands = record.failed_commands, replica.failed_commands
+        before, record.failed_commands = record.failed_commands, sum(replica.failures.counts)
         errors = record.unexplained + record.failed_commands - before
         outcomes = [False] * len(ended)
         if errors or self._failed_on or record.trial:
@@ -175,24 +176,31 @@ class Failing:
                 )
         return None
 
-    def _try(
-        self, replica: Replica[Any], record: _Record, probes: list[Any], wanted: int, now: float
-    ) -> None:
+    def _try(self, replica: Replica[Any], record: _Record, roster: Roster[Any], now: float) -> None:
         trial = record.trial
         assert trial
         own, peers = trial.probes, trial.peers
         if own.stands_out(peers.cautious_rate, _REPLACE_AT):
-            if sum(not each.ejection for each in self._records) > max(wanted // 2, 1):
-                replica.eject(
+            if sum(not each.ejection for each in self._records) > max(roster.replicas_wanted // 2, 1):
+                text = (
                     f"it failed {own.failures} of {own.requests} requests, while the other replicas failed "
-                    f"{peers.failures} of {peers.requests}"
                 )
+                text += f"{peers.failures} of {peers.requests}"
+                if last := replica.failures.latest:
+                    text += f". The last error was rank {last.raised.rank}'s, on {last.host}:\n{last.raised.traceback}"
+                replica.eject(text, last and last.host)
                 return
         elif trial.is_cleared:
             replica.is_shunned, record.trial = False, None
             record.recent.clear()
             _log.warning("the replica on %s fails no more than its peers", ", ".join(sorted(replica.hosts)))
             return
-        if now >= trial.next_probe_at and trial.may_probe and replica not in probes:
+        probes = roster.router.probes
+        if (
+            now >= trial.next_probe_at
+            and trial.may_probe
+            and replica in roster.open
+            and replica not in probes
+        ):
             trial.next_probe_at, trial.offered = now + _PROBE_S, trial.offered + 1
             probes.append(replica)

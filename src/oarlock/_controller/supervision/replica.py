@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Generic, TypeVar
 
+from oarlock._controller.commands.failures import Failures
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Blocks
 from oarlock._controller.supervision.kept_updates import Update
@@ -78,8 +79,8 @@ class Replica(Generic[_T]):
         self.ejection = self.ejection or SessionEnded(self.session.generation, text, host=host)
 
     @property
-    def failed_commands(self) -> int:
-        return sum(self.session._generation.results.failures.counts)
+    def failures(self) -> Failures:
+        return self.session._generation.results.failures
 
     @property
     def is_draining(self) -> bool:

@@ -251,9 +251,7 @@ class Supervisor(Generic[_T]):
 
     def _update_call(self, *arguments: Any) -> Waiter[_T]:
         if any(each.blocks.has_any(callers_gates()) for each in self._roster.serving):
-            raise RuntimeError(
-                "update() would wait for the use() block that it is in: call it after the block"
-            )
+            raise RuntimeError("update() cannot be called inside a use() block: call it after the block")
         return Waiter(self._patience_s, update=checked_update(*arguments))
 
     def replace(self) -> None:

@@ -40,8 +40,7 @@ class Watch(Generic[_T]):
         self._checks: dict[Replica[_T], _Checks] = {}
 
     def review(self, now: float) -> None:
-        roster = self._roster
-        self._failing.review(roster.serving, roster.router.probes, roster.replicas_wanted, now)
+        self._failing.review(self._roster, now)
         for replica, run in self.due_checks(now) if self.check else ():
             try:
                 start_thread("oarlock-check", self._run_check, replica, run)
