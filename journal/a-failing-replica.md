@@ -19,16 +19,26 @@ A failure is a failed command, and not an exception that leaves a block: program
 
 ## Wrong guesses
 
-The seeded histories found both.
+The seeded histories found each of these.
 
 - **A trial that counted all of its probes.** After a spell in which every request failed, the early probes kept a mended replica shunned for over 6 s. A run of successes now clears it, and a success is followed by the next probe at once.
 - **Shunning at any rate that stood out.** With 2% bad requests, 31 of 700 histories ended with a healthy replica still on trial, since 4% takes a hundred probes to refute. The least rate is now a tenth.
+- **Judging at every turn.** In 1 of 2,000 histories, probes had failed in a spell of bad requests, and the peers' rate then fell until a healthy replica stood out. Only a fresh failure now ejects one.
+- **Python's `hash` for a key's home.** That of bytes differs in each process, so a seeded test failed only now and then. That of a pair of integers gave two replicas 5,209 and 11,172 buckets. It is now XXH3.
 
-In 2 of 1,500 histories, both with 8 replicas and 40 keyed requests a second, the broken one had too few requests to be ejected within 2 s. It was by 3 s.
+In 2 of 1,500 histories, with 40 keyed requests a second, the broken replica had too few requests to be ejected within 2 s. It was by 3 s.
 
 ## The cost of `use`
 
 A pick read every replica's ending and silence, and swept the closed blocks out of each. Now a block leaves its set in the native call that closes it, so the counts are `map(len, sets)`. The scheduler publishes the fit replicas, and a pick checks only the one that it chose.
 A key's home is remembered for each of 16,381 buckets. Sampling two replicas would have needed no C, but would no longer find the least busy.
+
+| An empty block, in µs: the best of 40 rounds, in one run on 3 busy cores | Before | Now |
+|---|---|---|
+| 1 replica | 4.5 | 4.0 |
+| 32 replicas | 26.1 | 5.2 |
+| 32, with keys | 34.5 | 9.1 |
+| 32, with `async with` | 29.3 | 6.4 |
+| 32, beside 64 open blocks | 56.1 | 6.8 |
 
 **Tests.** `tests/fleet/test_ejection.py`, and 1,050 seeded histories in `tests/fleet/test_failing_histories.py`.

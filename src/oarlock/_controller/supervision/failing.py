@@ -26,7 +26,7 @@ _LEAST_FAILURES, _LEAST_RATE, _LEAST_ODDS = 4, 0.1, 8
 _SHUN_AT, _REPLACE_AT = 8.0, 11.0
 """Chance would give such a run of failures less than once in e to this power."""
 _PROBE_S, _MOST_PROBES = 0.2, 100
-_SPARE_FAILURES, _REQUESTS_A_FAILURE = 5, 200
+_SPARE_FAILURES, _REQUESTS_A_PROBE = 5, 200
 """Probes may fail that many more requests than the peers would have, and then one in that many."""
 _KEPT_KEYS = 10_000
 _log = logging.getLogger("oarlock")
@@ -68,26 +68,29 @@ class _Trial:
     peers: Tally = field(default_factory=Tally)
     offered: int = 0
     ignored: int = 0
+    probed_at: int = 0
+    """How many requests the peers had had by the last probe."""
     streak: int = 0
     """Of probes that have succeeded."""
+    has_just_failed: bool = False
 
     def note_probe(self, has_failed: bool) -> None:
         self.probes.add([has_failed])
         self.streak = 0 if has_failed else self.streak + 1
-        if not has_failed:  # It has cost nothing, so the next need not wait.
-            self.next_probe_at = -math.inf
+        self.has_just_failed = has_failed
 
-    @property
-    def may_probe(self) -> bool:
-        """A probe that has yet to end counts as a failure."""
-        failures = self.offered - self.ignored - (self.probes.requests - self.probes.failures)
-        excess = failures - self.peers.rate * self.probes.requests
-        return excess < _SPARE_FAILURES + self.peers.requests // _REQUESTS_A_FAILURE
+    def is_due(self, now: float, would_decide: bool) -> bool:
+        """Whether a probe is. One that has yet to end counts as a failure."""
+        probes, under_way = self.probes, self.offered - self.ignored - self.probes.requests
+        excess = 0 if self.streak or would_decide else probes.failures - self.peers.rate * probes.requests
+        is_spare = under_way + excess < (1 if would_decide else _SPARE_FAILURES)
+        is_earned = self.peers.requests >= self.probed_at + _REQUESTS_A_PROBE
+        return (is_spare or is_earned) and (self.streak > 0 or now >= self.next_probe_at)
 
     @property
     def is_cleared(self) -> bool:
         probes = self.probes
-        is_usual = probes.requests >= _LEAST_FAILURES and probes.failures <= self.peers.rate * probes.requests
+        is_usual = probes.requests >= _LEAST_FAILURES and probes.rate <= 2 * self.peers.rate
         has_mended = self.streak * min(self.rate, 0.5) >= _LEAST_FAILURES
         return has_mended or (is_usual and self.peers.rate > self.rate / 4) or probes.requests >= _MOST_PROBES
 
@@ -179,28 +182,24 @@ class Failing:
     def _try(self, replica: Replica[Any], record: _Record, roster: Roster[Any], now: float) -> None:
         trial = record.trial
         assert trial
-        own, peers = trial.probes, trial.peers
-        if own.stands_out(peers.cautious_rate, _REPLACE_AT):
-            if sum(not each.ejection for each in self._records) > max(roster.replicas_wanted // 2, 1):
-                text = (
-                    f"it failed {own.failures} of {own.requests} requests, while the other replicas failed "
-                )
-                text += f"{peers.failures} of {peers.requests}"
-                if last := replica.failures.latest:
-                    text += f". The last error was rank {last.raised.rank}'s, on {last.host}:\n{last.raised.traceback}"
-                replica.eject(text, last and last.host)
-                return
+        has_just_failed, trial.has_just_failed = trial.has_just_failed, False
+        may_go = sum(not each.ejection for each in self._records) > max(roster.replicas_wanted // 2, 1)
+        stands_out = may_go and trial.probes.stands_out(trial.peers.cautious_rate, _REPLACE_AT)
+        if stands_out and has_just_failed:  # Old failures may be from a spell of bad requests that is over.
+            _eject(replica, trial.probes, trial.peers)
         elif trial.is_cleared:
             replica.is_shunned, record.trial = False, None
             record.recent.clear()
             _log.warning("the replica on %s fails no more than its peers", ", ".join(sorted(replica.hosts)))
-            return
-        probes = roster.router.probes
-        if (
-            now >= trial.next_probe_at
-            and trial.may_probe
-            and replica in roster.open
-            and replica not in probes
-        ):
-            trial.next_probe_at, trial.offered = now + _PROBE_S, trial.offered + 1
-            probes.append(replica)
+        elif trial.is_due(now, stands_out) and replica in roster.open and replica not in roster.router.probes:
+            trial.next_probe_at, trial.probed_at = now + _PROBE_S, trial.peers.requests
+            trial.offered += 1
+            roster.router.probes.append(replica)
+
+
+def _eject(replica: Replica[Any], own: Tally, peers: Tally) -> None:
+    text = f"it failed {own.failures} of {own.requests} requests, while the other replicas failed "
+    text += f"{peers.failures} of {peers.requests}"
+    if last := replica.failures.latest:
+        text += f". The last error was rank {last.raised.rank}'s, on {last.host}:\n{last.raised.traceback}"
+    replica.eject(text, last.host if last else None)

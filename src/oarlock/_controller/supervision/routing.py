@@ -13,6 +13,8 @@ import itertools
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
+from xxhash import xxh3_64_intdigest
+
 from oarlock._controller.supervision.replica import Replica
 
 _T = TypeVar("_T")
@@ -54,7 +56,9 @@ class _Table(Generic[_T]):
         return replicas[(counts + counts).index(min(counts), first) % size]
 
     def _find_home(self, bucket: int) -> Replica[_T]:
-        home = self._homes[bucket] = max(self.replicas, key=lambda each: hash(b"%d %d" % (bucket, each.seat)))
+        home = self._homes[bucket] = max(
+            self.replicas, key=lambda each: xxh3_64_intdigest(b"%d %d" % (bucket, each.seat))
+        )
         return home
 
 
