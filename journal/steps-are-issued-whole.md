@@ -29,6 +29,15 @@ Nothing waits for an open step any more. A step waits in two places, both as a p
 - **Ctrl-C.** A Python `__exit__` can be interrupted before its first line. `end_step` is native, and always lets go. A sweep interrupts a step at each place, with no line, a clear one and a full one.
 - **One `recover()`.** Callers shared one because they took turns as steps. They now take a lock for up to 0.1 s.
 
+## Why random steps still get stuck
+
+A random test of pipelines lost a fifth of its sessions to `WorkerStuck`, on 0.8.0 too, and two of four with whole steps. Both had a stage that returns without its `send`, and then a step with a sum.
+The receiver waits for a value and the sender for the sum, so it is the program's own deadlock. With no skipped sends, and all else the same, none of 20 sessions ended.
+Now that a step has a known end, such a `recv` could be refused once its sender has passed that. The sender would have to hear that somebody waits, and today only a failure tells it. That is not built.
+
+A bare stage that raises before `recover()` leaves the same wait, but through no fault of the program. No message can tell its orphaned `recv` from a new request's that is issued first.
+So the first tagged `recv` from that rank is refused after half of the stall limit, unless the rank has had a call since. Refusing at once would have refused every such new request.
+
 ## Wrong guesses
 
 - That few programs wait inside a step. No example does, but about 45 tests did, mostly to choose what a worker has done when its next stage comes. Those now use a helper that sends one step's commands slowly.

@@ -1,6 +1,7 @@
 """Outside a step, a value goes only to the command that sent it, unless a rising tag names its request."""
 
 import contextlib
+import time
 
 import numpy as np
 import pytest
@@ -161,12 +162,31 @@ def test_a_retry_with_a_lost_tag_is_refused_only_once():
         assert got == [REFUSED, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=oarlock.WorkerStuck, reason="that stage never showed its tag")
-def test_a_recover_after_a_bare_stage_that_raised_leaves_no_recv_waiting():
+@pytest.mark.parametrize("earlier", [0, 3], ids=["a first message", "by a route"])
+def test_a_recover_after_a_bare_stage_that_raised_leaves_no_recv_waiting(earlier):
     with oarlock.Session(2, stall_timeout_s=2) as session:
+        for tag in range(1, earlier + 1):
+            assert session.call(exchange, np.array(1), tag).get(1) == 1
+        assert outcome(session.on(0).call(int, "x")) == "ValueError"
+        for _ in range(2):
+            session.recover()
+        assert outcome(session.on(1).call(receive, 5)) == REFUSED
+        session.recover()
+        assert session.call(exchange, np.array(2), 6).get(1) == 2
+
+
+@pytest.mark.parametrize("first", [0, 1], ids=["a slow sender first", "the receiver first"])
+def test_the_request_that_follows_such_a_recover_is_answered(first):
+    def stage():
+        with oarlock.busy(60):
+            time.sleep(0 if first or oarlock.rank() else 4)
+            return exchange(7, 1)
+
+    with oarlock.Session(2) as session:
         assert outcome(session.on(0).call(int, "x")) == "ValueError"
         session.recover()
-        assert outcome(session.on(1).call(receive, 1)) == REFUSED
+        refs = {rank: session.on(rank).call(stage) for rank in (first, 1 - first)}
+        assert refs[1].get() == 7
 
 
 @pytest.mark.parametrize("form", FORMS)
