@@ -893,3 +893,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Where the main job's time goes](where-the-main-job-goes.md) | Each phase at full size, beside its limit |
 | [A short outage costs its length](a-short-outage-costs-its-length.md) | A timeout that is raised before it comes makes TCP send again on time. |
 | [A step is issued whole](steps-are-issued-whole.md) | One native call numbers it as its block ends, so nothing waits for an open step. |
+| [One thread reads for all sessions](one-thread-for-io.md) | With native steps and fetches, and a watcher for a tenant that blocks it |

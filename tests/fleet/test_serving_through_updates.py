@@ -20,7 +20,7 @@ pytestmark = pytest.mark.usefixtures("patient_placement")
 def test_a_thread_with_the_id_of_an_ended_io_thread_may_restart_its_session(monkeypatch):
     """After a failed update, the thread that restarts a session begins while another still ends it."""
     session = oarlock.Session(1)
-    io_thread = session._generation._thread
+    io_thread = session._generation._tenant._host.threads[0]
     joined = Held(io_thread.join)
     monkeypatch.setattr(io_thread, "join", lambda: joined(None))
     with contextlib.ExitStack() as stack:

@@ -150,3 +150,8 @@ def _woken_by(callback: Any, loops_thread: int) -> Any:
             with contextlib.suppress(ValueError):  # Its own thread has yet to fill it.
                 held.append(cell.cell_contents)
     return held[0] if held else loops_thread
+
+
+def has_listeners(future: Any) -> bool:
+    """Whether settling a `concurrent.futures.Future` would run a callback, or tell a `wait`."""
+    return bool(future._done_callbacks or future._waiters)

@@ -1,6 +1,7 @@
 """The controller's side of one generation: starts it, watches it, and records its one ending.
 
-A thread runs the loop that reads every link. It never runs user code, and blocks only to fence the store.
+Its loop reads every link, on a thread that all generations share (io_thread.py). That never
+runs user code.
 """
 
 from __future__ import annotations
@@ -26,6 +27,7 @@ from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for, naming_limits
 from oarlock._controller.forks import close_in_children
 from oarlock._controller.health import ControllerHealth
+from oarlock._controller.io_thread import Tenant
 from oarlock._controller.meters import PEAKS_S, Meter, showing
 from oarlock._controller.output import Output
 from oarlock._controller.placement.connectors import Connector, LocalConnector
@@ -39,15 +41,16 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello, PeerExhausted, dial, join_address, split_address
 from oarlock._io.loop import Loop
+from oarlock._native import Numbering
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
-from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import Launch
 from oarlock._protocol.health import STATUS, MemberStatus
 from oarlock._protocol.spec import Member, Node, Spec
 from oarlock._protocol.timing import (
     END_S,
+    GRANT_S,
     KILL_AFTER_S,
     LINK_DOUBT_S,
     LINK_SILENCE_S,
@@ -117,19 +120,21 @@ class Generation:
         self._is_reading, self._is_waking = holding(self.results.lock), holding(self._wake_lock)
         self._outputs: dict[int, ByteStream] = {}
         self._cleanup = contextlib.ExitStack()
-        self.loop, self._wake_fd = Loop(), -1
+        self._causes: list[Cause] = []
+        """The first is to be `cause`, once the store has been fenced."""
+        self.loop_ident: int | None = None
+        self.numberings: list[Numbering] = []
+        self._metered = contextlib.ExitStack()
+        self.loop: Loop = (tenant := Tenant(self._note_thread, self._end_loop))
+        self._tenant, self._wake_fd = tenant, -1
         try:
-            self.health: ControllerHealth = ControllerHealth(self.loop, spec, self.end)
+            self.health: ControllerHealth = ControllerHealth(self.loop, spec, self._hear_verdict)
             self._wake_fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-            self.loop.on_readable(self._wake_fd, self._run_callbacks)
-            self.loop.every(
-                PING_S, self._run_callbacks
-            )  # `soon` may be interrupted before it wakes the loop.
-            self._thread = start_thread("oarlock-io", self._run, stop=self.loop.stop)
+            self.soon(self._begin_loop)
+            tenant.start(self._wake_fd, self._run_callbacks, partial(self.soon, bool))
         except Exception:  # After Ctrl-C the thread may be using them.
             self._close_loop()
             raise
-        self.loop_ident = self._thread.ident
 
     def start(self) -> tuple[Store, list[Member]]:
         """Launches every node, and blocks until all workers have joined."""
@@ -221,19 +226,21 @@ class Generation:
         self.soon(connected.set)
         connected.wait(LINK_SILENCE_S)
 
-    def _run(self) -> None:
-        metered = contextlib.ExitStack()
-        try:
-            metered.enter_context(showing(self.meter, lambda: (self.cause, self.ended_at)))
-            self.loop.every(PEAKS_S, self.meter.tick)
-            self.loop.run()
-        except BaseException as error:
+    def _begin_loop(self) -> None:
+        self._metered.enter_context(showing(self.meter, lambda: (self.cause, self.ended_at)))
+        self.loop.every(PEAKS_S, self.meter.tick)
+        self.loop.every(PING_S, self._run_missed_callbacks)
+
+    def _note_thread(self, ident: int | None) -> None:
+        self.loop_ident = ident
+        for numbering in self.numberings:
+            numbering.barred = ident or 0
+
+    def _end_loop(self, error: BaseException | None) -> None:
+        if error:
             self.end(ending_for(error, "the controller could not go on", SessionEnded))
-            raise
-        finally:
-            self.loop_ident = None  # Another thread may get it before anybody has joined this one.
-            self.health.disconnect()
-            metered.close()
+        self.health.disconnect()
+        self._metered.close()
 
     def soon(self, action: Callable[[], object]) -> None:
         """Runs `action` on the loop's thread, unless the generation has been shut down."""
@@ -247,6 +254,16 @@ class Generation:
             os.eventfd_read(self._wake_fd)
         while self._callbacks:
             self._callbacks.popleft()()
+
+    def _run_missed_callbacks(self) -> None:
+        """`soon` may be interrupted before it wakes the loop."""
+        if self._callbacks:
+            self._run_callbacks()
+
+    def _hear_verdict(self, cause: Cause) -> None:
+        if self._causes:  # Another thread waits for the fence, unless Ctrl-C has stopped it.
+            return self.loop.after(GRANT_S, partial(self.end, cause))
+        self.end(cause)
 
     def hear_ending(self, cause: Cause) -> None:
         """From a relay, which may only have lost the store. The monitor has precedence, if it answers."""
@@ -281,11 +298,14 @@ class Generation:
         self.end(cause)
 
     def end(self, cause: Cause) -> None:
+        if self.cause:
+            return
+        self._causes.append(cause)
+        self.health.fence_store()  # Not under the lock, for which other generations' replies would wait.
         with self.results.lock:
             if self.cause:
                 return
-            self.health.fence_store()
-            self.ended_at, self.cause = time.monotonic(), cause
+            self.ended_at, self.cause = time.monotonic(), (cause := self._causes[0])
             self.results.end(cause)
         self.soon(lambda: self.health.end(cause))
 
@@ -344,7 +364,7 @@ class Generation:
     def disconnect(self) -> None:
         """Stops the loop, once it has passed the ending on, and closes the links that it read."""
         self.soon(self.loop.stop)
-        self._thread.join()
+        self._tenant.join()
         self._close_loop()
         self.links.close()
 

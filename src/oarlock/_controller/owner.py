@@ -21,7 +21,7 @@ _HELD_S = 2.0
 """A start can fail of a hold this long, since the shortest time in which anything must answer is 3 s."""
 _NEEDED = {
     f"oarlock-{job}"
-    for job in ("console", "holds", "io", "leases", "line", "output", "owner", "push", "warm")
+    for job in ("console", "holds", "io", "io-watch", "leases", "line", "output", "owner", "push", "warm")
 }
 """The threads that a shutdown waits for."""
 

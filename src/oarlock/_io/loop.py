@@ -14,6 +14,7 @@ from oarlock._io.frames import Frame
 from oarlock.errors import ChannelError
 
 _Action = Callable[[], object]
+_LATE_S = 0.02
 
 
 class Loop:
@@ -22,6 +23,11 @@ class Loop:
     Input comes first, so that a process that was itself paused reads what arrived meanwhile before it
     judges anyone else silent. A callback may be called when nothing is ready after all.
     """
+
+    timers_s = 0.0
+    """If it is set, timers that are due together make way for input so often.
+
+    Those that are late do not, since each poll may then mean a long wait for the GIL."""
 
     def __init__(self) -> None:
         self._epoll = select.epoll()
@@ -59,7 +65,10 @@ class Loop:
             self._epoll.unregister(fd)
 
     def after(self, delay_s: float, action: _Action) -> None:
-        heapq.heappush(self._timers, (time.monotonic() + delay_s, next(self._order), action))
+        self._at(time.monotonic() + delay_s, action)
+
+    def _at(self, time_s: float, action: _Action) -> None:
+        heapq.heappush(self._timers, (time_s, next(self._order), action))
 
     def every(self, period_s: float, action: _Action) -> None:
         """Actions with one period share a wake-up, so the first run may come sooner."""
@@ -67,7 +76,7 @@ class Loop:
         def schedule() -> None:
             if self._next_at.get(period_s, 0) <= (now := time.monotonic()):
                 self._next_at[period_s] = now + period_s
-            heapq.heappush(self._timers, (self._next_at[period_s], next(self._order), repeat))
+            self._at(self._next_at[period_s], repeat)
 
         def repeat() -> None:
             schedule()
@@ -85,8 +94,13 @@ class Loop:
                 if events != select.EPOLLIN and (action := writers.get(fd)):
                     action()
             # Only timers that were due before the poll run, so none overtakes input that preceded it.
+            until_s = 0.0
             while timers and timers[0][0] <= now:
                 heapq.heappop(timers)[2]()
+                if self.timers_s and timers:
+                    if until_s and until_s < time.monotonic() < timers[0][0] + _LATE_S:
+                        break
+                    until_s = until_s or time.monotonic() + self.timers_s
 
     def stop(self) -> None:
         self.running = False

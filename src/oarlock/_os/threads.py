@@ -12,7 +12,7 @@ from oarlock._os.limits import tasks
 from oarlock.errors import OarlockError, ResourceExhausted
 
 _STOP_S, _LOOK_S = 2.0, 0.002
-_Stops = dict[threading.Thread, Callable[[], object]]
+_Stops = dict[object, Callable[[], object]]
 _stops: contextvars.ContextVar[_Stops] = contextvars.ContextVar("oarlock_stops")
 
 
@@ -35,6 +35,11 @@ def start_thread(
     except MemoryError as error:
         raise ResourceExhausted(f"cannot start the thread {name}: out of {tasks()}") from error
     return thread
+
+
+def stop_if_interrupted(stop: Callable[[], object]) -> None:
+    """Like the `stop` of `start_thread`, for work on a thread that is shared."""
+    _stops.get({})[stop] = stop
 
 
 def stop_threads_if_interrupted(action: Callable[[], object]) -> None:

@@ -42,6 +42,7 @@ from .recover import recover as run_recover
 from .recovery import Case
 from .recovery import recovery as run_recovery
 from .replicas import replicas
+from .requests import requests
 from .serve import serve as run_serve
 
 app = typer.Typer(
@@ -73,6 +74,7 @@ def serve(
 
 
 app.command()(burst)
+app.command()(requests)
 app.command()(replicas)
 
 

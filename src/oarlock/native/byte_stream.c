@@ -1,9 +1,21 @@
 /* Reads and writes on sockets and pipes, plain or under TLS. See _io/byte_stream.py. */
 #include "byte_stream.h"
+#include "frames.h"
 #include "tls.h"
 #include <sys/socket.h>
 
-enum { MAX_BUFFERS = 256 };
+enum { MAX_BUFFERS = 256, SHORT_BYTES = 32 << 10 };
+
+static _Thread_local bool keeps_gil;
+
+static PyThreadState *release_gil_for(size_t size) {
+    return keeps_gil && size <= SHORT_BYTES ? NULL : PyEval_SaveThread();
+}
+
+static PyObject *py_keep_gil_for_short_io(PyObject *module, ARGUMENTS) {
+    keeps_gil = true;
+    Py_RETURN_NONE;
+}
 
 ssize_t read_link(int fd, Tls *tls, const struct iovec *parts, int part_count) {
     return tls ? read_tls(fd, tls, parts, part_count) : readv(fd, parts, part_count);
@@ -54,9 +66,11 @@ static PyObject *move(ARGUMENTS, bool writing) {
     for (; held < wanted && !PyObject_GetBuffer(PyTuple_GET_ITEM(buffers, held), views + held, flags); held++)
         parts[held] = (struct iovec){views[held].buf, views[held].len};
     if (held == wanted) {
-        PyThreadState *thread = PyEval_SaveThread();
+        size_t size = 0;
+        for (int i = 0; i < held; i++) size += parts[i].iov_len;
+        PyThreadState *thread = release_gil_for(size);
         ssize_t count = (writing ? write_link : read_link)(fd, tls, parts, held);
-        PyEval_RestoreThread(thread);
+        retake_gil(thread);
         if (writing && count < 0 && (errno == EAGAIN || errno == EINTR)) count = 0;
         result = count < 0 ? nothing_yet() : PyLong_FromSsize_t(count);
     }
@@ -75,15 +89,16 @@ static PyObject *py_read_bytes(PyObject *module, ARGUMENTS) {
     PyObject *bytes = PyBytes_FromStringAndSize(NULL, size);
     if (!bytes) return NULL;
     char *to = PyBytes_AS_STRING(bytes);
-    PyThreadState *thread = PyEval_SaveThread();
+    PyThreadState *thread = release_gil_for(size);
     ssize_t count = !peeks ? read_link(fd, tls, &(struct iovec){to, size}, 1)
                     : tls  ? peek_tls(fd, tls, to, size)
                            : recv(fd, to, size, MSG_PEEK | MSG_DONTWAIT);
-    PyEval_RestoreThread(thread);
+    retake_gil(thread);
     if (count < 0) Py_SETREF(bytes, nothing_yet());
     else _PyBytes_Resize(&bytes, count);
     return bytes;
 }
 
-static PyMethodDef functions[] = {EXPORT(write_buffers), EXPORT(read_buffers), EXPORT(read_bytes), {NULL}};
+static PyMethodDef functions[] = {
+    EXPORT(write_buffers), EXPORT(read_buffers), EXPORT(read_bytes), EXPORT(keep_gil_for_short_io), {NULL}};
 ON_IMPORT(module) { return PyModule_AddFunctions(module, functions); }

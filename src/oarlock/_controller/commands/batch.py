@@ -10,9 +10,10 @@ import contextvars
 import marshal
 import math
 import time
+from typing import Any
 
 from oarlock._controller.commands.gate import Command, Gate
-from oarlock._controller.commands.held import BROKEN_OFF, USE_AFTER, Call, Frame, Held, HeldFetch, Plain
+from oarlock._controller.commands.held import BROKEN_OFF, USE_AFTER, Call, Frame, Held, HeldFetch
 from oarlock._controller.commands.lines import Entry, Running, Unit
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, HeldRef, Ref
@@ -24,8 +25,61 @@ from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, SCATTER, is_programs_call
 from oarlock.errors import Refused, SessionEnded
 
+_SYNC: Frame = commands.SYNC, 0, b"", None
+
+
+def _sync_for(ranks: Ranks) -> Frame:
+    """Has them tell at once that a step has made room."""
+    kind, whole = wrapped(commands.SYNC, b"", ranks)
+    return kind, 0, whole, None
+
 
 class Batch(Held):
+    def issue_at_once(self) -> bool:
+        """For the commonest steps, if nothing is in their way. It never blocks. `issue` has the rules."""
+        queue, sequencer = self.queue, self.queue.sequencer
+        with queue.exclusive.lock:
+            self.is_open, gate = False, queue.gate
+            items: list[Any] = self.items
+            unit, last_frame = self.unit, None
+            if self.is_elaborate or self.fetches or not items or self.place is not queue.shared.place:
+                return False
+            if gate:
+                if not gate.is_clear() or (unit and (unit.reason or unit.has_waited)):
+                    return False
+                if gate.line.depth:
+                    ranks = items[0].frame[3] if len(items) == 1 else self._ranks()
+                    last_frame = _sync_for(ranks) if ranks.mask else _SYNC
+            if sequencer.prefetch and not last_frame:
+                self._ask_for_prefetch()
+            before = sequencer.numbering.number
+            try:
+                if not (last := queue.issue_step(self, last_frame)):
+                    return False
+            except MemoryError as error:
+                self._end_if_partial(before, error)
+                raise
+            if items[-1].frame[1] & commands.PREFETCH:
+                sequencer.prefetching = last
+            if gate and last_frame:
+                gate.line.running[last] = Running(last - 1, ranks)
+            self.items = []
+        if not (links := queue.generation.links).batching:
+            links.start_batching()
+        return True
+
+    def _ask_for_prefetch(self) -> None:
+        sequencer, call = self.queue.sequencer, self.items[-1]
+        if isinstance(call, Call) and call.source[0] == CALL:
+            outer, detail, whole, ranks = call.frame
+            call.frame = outer, detail | sequencer.prefetch, whole, ranks
+            sequencer.prefetch = 0
+
+    def _end_if_partial(self, before: int, error: MemoryError) -> None:
+        if self.queue.sequencer.number > before:
+            what = "the controller could issue only part of a step"
+            self.queue.generation.end(ending_for(error, what, SessionEnded))
+
     def issue(self) -> None:
         """Blocks and raises as a call would. After `WouldBlock` it may be called again."""
         queue = self.queue
@@ -48,6 +102,17 @@ class Batch(Held):
                 if not (gate and (gate.line.depth or not self._may_skip(gate))):
                     raise
                 return self._join(gate)
+
+    def try_to_issue(self) -> bool:
+        """Never blocks."""
+        token = may_block.set(False)
+        try:
+            self.issue()
+        except WouldBlock:
+            return False
+        finally:
+            may_block.reset(token)
+        return True
 
     def _calls(self) -> list[Call]:
         return [each for each in self.items if isinstance(each, Call)]
@@ -113,7 +178,7 @@ class Batch(Held):
             with queue.generation.results.lock:  # Or a value could come before its request has its needs.
                 receipt: list[int] = []
                 numbers: list[int] = []
-                last = 0
+                last, before = 0, sequencer.number
                 try:
                     while not last:  # Some commands need no lock.
                         numbers.clear()
@@ -122,11 +187,10 @@ class Batch(Held):
                     if last > 0:
                         self._adopt(numbers, change, first, frames)
                 except BaseException as error:
-                    if receipt and len(receipt) < len(frames):
-                        what = "the controller could issue only part of a step"
-                        queue.generation.end(ending_for(error, what, SessionEnded))
-                    elif receipt:
+                    if receipt:
                         self._adopt(numbers, change, first, frames)
+                    elif isinstance(error, MemoryError):
+                        self._end_if_partial(before, error)
                     raise
         return last
 
@@ -137,7 +201,7 @@ class Batch(Held):
         for item in self.items:
             if isinstance(item, HeldFetch):
                 numbers.append(first + len(frames))
-                frames.append(item.frame(own.get(item.ref) or item.ref.command))
+                frames.append(item.frame_for(own.get(item.ref) or item.ref.command))
                 continue
             kind, detail, payload, ranks, *_ = item.prepared
             if ref := item.ref:
@@ -148,19 +212,16 @@ class Batch(Held):
                 if kind == CALL and item is self.items[-1]:
                     detail |= queue.sequencer.prefetch
             numbers.append(first + len(frames))
-            assert type(payload) is bytes
-            block = change if change and is_programs_call(kind, detail) else 0
-            kind, whole = wrapped(
-                kind, [payload], ranks, item.busy_s, block, item.step if kind <= CALL else 0
-            )
-            frames.append((kind, detail, whole, ranks))
+            outer, _, whole, _ = item.frame
+            if change and is_programs_call(kind, detail):
+                outer, whole = wrapped(kind, [payload], ranks, item.busy_s, change, item.step)
+            frames.append((outer, detail, whole, ranks))
         if queue.gate and queue.gate.line.depth and self.has_calls:
-            kind, whole = wrapped(commands.SYNC, b"", self._ranks())
-            frames.append((kind, 0, whole, None))
+            frames.append(_sync_for(self._ranks()))
         return frames
 
     def _ranks(self) -> Ranks:
-        ranks = {each.prepared.ranks for each in self.items if isinstance(each, Call)}
+        ranks = {each.frame[3] for each in self.items if each.frame and each.frame[3]}
         if len(ranks) == 1:
             return ranks.pop()
         return self.queue.sets.of(frozenset[int]().union(*[each.members for each in ranks]))
@@ -244,12 +305,7 @@ class Batch(Held):
     def _entry_for(self, gate: Gate, call: Call, unit: Unit) -> Entry:
         prepared = call.prepared
         if not prepared.admit:
-            plain = (
-                [each for each in prepared.pins if type(each) is Ref] if type(prepared.pins) is Plain else ()
-            )
-            prepared = prepared._replace(
-                refs=gate.make_twins(plain or prepared.refs), pins=None if plain else prepared.pins
-            )
+            prepared = prepared._replace(refs=gate.make_twins(prepared.refs))
         entry = gate.entry_for(prepared)
         assert isinstance(entry, Command)
         entry.unit, entry.step, entry.busy_s = unit, call.step, call.busy_s

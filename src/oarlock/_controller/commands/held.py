@@ -24,7 +24,7 @@ from oarlock._controller.commands.tickets import MustPush, ticket
 from oarlock._controller.commands.waiting_fetches import CANCELLED, Fetching, Unasked
 from oarlock._controller.commands.window import Look
 from oarlock._protocol import commands
-from oarlock._protocol.commands import CALL, FETCH, MIN_COST_BYTES, SEND
+from oarlock._protocol.commands import BLOCK_PREFIX, CALL, FETCH, IN_STEP, MIN_COST_BYTES, SEND
 from oarlock.errors import Refused
 
 BROKEN_OFF = Reason(CancelledError, "an exception ended its `step()` block, so a command ran on no worker")
@@ -49,29 +49,34 @@ class Queue(Issuer):
     """A stream, as its steps see it."""
 
     gate: Gate | None
+    issue_step: Callable[[Held, Frame | None], int]
     is_in: Callable[[Held], bool]
     """Whether the caller is in that one's block."""
 
 
-class Plain(tuple[Any, ...]):
-    """The arguments of a call that skipped the encoder, which has therefore listed none of its refs."""
-
-    __slots__ = ()
-
-
 class Call:
-    __slots__ = ("brought", "busy_s", "prepared", "ref", "remote", "step")
+    """`source` may be only the kind, payload, ranks and arguments of one that skipped the encoder."""
 
-    def __init__(self, prepared: Prepared, step: int, busy_s: float, ref: HeldRef | None) -> None:
-        self.prepared, self.step, self.busy_s, self.ref = prepared, step, busy_s, ref
-        self.brought: tuple[Brought, int] | None = None
-        self.remote: Sequence[Ref] = ()
+    brought: tuple[Brought, int] | None = None
+    remote: Sequence[Ref] = ()
+
+    def __init__(self, source: Any, step: int, busy_s: float, ref: HeldRef | None, frame: Frame) -> None:
+        self.source, self.step, self.busy_s, self.ref, self.frame = source, step, busy_s, ref, frame
+
+    @property
+    def prepared(self) -> Prepared:
+        if type(source := self.source) is Prepared:
+            return source
+        kind, payload, ranks, args = source
+        return Prepared(kind, 0, payload, ranks, [each for each in args if type(each) is Ref], None, None)
 
 
 class HeldFetch:
     """In place of a request's `Fetching`. It goes behind the calls of `holder`, or else with its ref's."""
 
     _has_left = _is_cancelled = False
+    frame = None
+    """It depends on a number."""
 
     def __init__(self, queue: Queue, ref: Ref, holder: Held | None) -> None:
         self._queue, self._holder = queue, holder
@@ -113,7 +118,7 @@ class HeldFetch:
         ref = self.ref
         request.needs, request.inputs = ((ref.command, ref.holders),), (ref.inputs,) if ref.inputs else ()
 
-    def frame(self, command: int) -> Frame:
+    def frame_for(self, command: int) -> Frame:
         payload = marshal.dumps((self.request.id, command, self.rank))
         kind, whole = wrapped(FETCH, payload, self.ref.involved)
         return kind, 0, whole, None
@@ -216,10 +221,23 @@ class Held:
 
     def hold_plain(self, kind: int, payload: list[Any], ranks: Ranks, args: tuple[Any, ...]) -> Ref | None:
         """For what `marshal_positional` gave. Raises `MustPush` if there is no room for it."""
-        if len(whole := b"".join(payload)) > _ALWAYS_INLINE_BYTES and len(whole) > self.room_bytes():
+        queue, size_bytes = self.queue, len(whole := b"".join(payload))
+        if size_bytes > _ALWAYS_INLINE_BYTES and size_bytes > self.room_bytes():
             raise MustPush
-        ref: Ref | None = self.hold(Prepared(kind, 0, whole, ranks, (), None, Plain(args)))
-        return ref
+        source, size_bytes = (kind, whole, ranks, args), size_bytes + MIN_COST_BYTES
+        if ranks.mask or queue.busy.open_blocks or deadlines.get() or ticket.get():
+            ref: Ref | None = self.hold(Prepared(kind, 0, whole, ranks, (), None, args), source=source)
+            return ref
+        ref = None if kind == SEND else HeldRef(queue, ranks, self)
+        frame = IN_STEP, 0, BLOCK_PREFIX.pack(self.number, kind) + whole, ranks
+        call = Call(source, self.number, 0, ref, frame)
+        # With no call among them, neither Ctrl-C nor the block's end can part these.
+        if self.is_open and not queue.generation.cause and self.size_bytes + size_bytes <= MOST_BYTES:
+            self.has_calls, self.quiet_ticks, self.place = True, 0, self.place or queue.shared.place
+            self.size_bytes += size_bytes
+            self.items += [call]
+            return ref
+        return self.hold(call.prepared)  # type: ignore[no-any-return]
 
     def submit(self, prepared: Prepared, room_bytes: int, brought: Brought | None) -> Any:
         """Copies or pushes its payload. Returns the ref, if it has a result."""
@@ -247,12 +265,19 @@ class Held:
             unit.reason = unit.reason or expired(unit)
         return bool(unit.reason)
 
-    def hold(self, prepared: Prepared, brought: Brought | None = None) -> Any:
+    def hold(self, prepared: Prepared, brought: Brought | None = None, source: object = None) -> Any:
         """Its payload is bytes, and empty if its push was too late."""
-        queue, own, (kind, _, payload, ranks, refs, _, _, staged, *_) = self.queue, ticket.get(), prepared
+        queue, own, (kind, detail, payload, ranks, refs, _, _, staged, *_) = (
+            self.queue,
+            ticket.get(),
+            prepared,
+        )
         assert type(payload) is bytes
         ref = None if kind == SEND else HeldRef(queue, ranks, self)
-        call = Call(prepared, self.number, queue.busy.timeout_s() if queue.busy.open_blocks else 0, ref)
+        busy_s = queue.busy.timeout_s() if queue.busy.open_blocks else 0
+        step = self.number if kind <= CALL else 0
+        outer, whole = wrapped(kind, [payload], ranks, busy_s, 0, step)
+        call = Call(source or prepared, step, busy_s, ref, (outer, detail, whole, ranks))
         if ref and refs:
             ref.involved = queue.sets.of(ranks.members.union(*[each.involved.members for each in refs]))
         with queue.exclusive.lock:
