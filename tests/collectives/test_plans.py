@@ -71,7 +71,7 @@ def test_every_member_gets_the_bits_of_a_plain_sum_whoever_leads(seed, many_host
     groups, hosts = dict(node_groups(topologies[ranks[0]].nodes)), topologies[ranks[0]].hosts
     links = {
         rank: SimpleNamespace(
-            rows=np.tile([-1, -1, 0, 0, 0], (spec.size, 1)), totals=np.zeros(2 * spec.size, "i8")
+            rows=np.tile([-1, -1, 0, 0, 0, 0], (spec.size, 1)), totals=np.zeros(2 * spec.size, "i8")
         )
         for rank in ranks
     }
