@@ -66,7 +66,7 @@ class UpdateConductor(Conductor):
         points = ("update", "awaited-update") if awaited else ("update",)
         due = [each for each in self.pending(*points) if each["count"] < self.heard["half_updated"]]
         half_way = dict(version=awaited, epoch=epoch)
-        for fault in due:
+        for fault in sorted(due, key=lambda each: each["kind"] != "raise"):  # A dead session runs no command.
             if fault["after_s"]:
                 asyncio.get_running_loop().call_later(fault["after_s"], self.strike, fault, epoch)
             elif self.strike(fault | half_way, epoch) and fault["kind"] == "raise":

@@ -149,3 +149,32 @@ def test_a_requests_error_is_its_own_and_fails_no_update():
             supervisor.update(Layers.load, version, key="weights", between="steps")
         request.result()
         assert serving(supervisor) is first
+
+
+def test_plain_steps_that_always_overlap_on_one_loop_refuse_the_update_and_go_on(monkeypatch):
+    async def hold_a_step(model, has_opened, may_end):
+        with model.session.step():
+            ref = await model.session.aio.call(int, model.second)
+            has_opened.set()
+            await may_end.wait()
+        assert await ref.aio.get() == 0
+
+    async def overlap():
+        async with supervisor.use() as model, asyncio.TaskGroup() as tasks:
+            updating, earlier = None, asyncio.Event()
+            while not (updating and updating.done()):
+                tasks.create_task(
+                    hold_a_step(model, has_opened := asyncio.Event(), may_end := asyncio.Event())
+                )
+                await has_opened.wait()
+                earlier.set()
+                earlier = may_end
+                updating = updating or pool.submit(supervisor.update, Layers.load, 1, between="steps")
+            earlier.set()
+        return model, updating.exception()
+
+    monkeypatch.setattr("oarlock._controller.supervision.applying._GAP_S", 0.2)
+    with replicated(1, Layers) as supervisor, ThreadPoolExecutor(1) as pool:
+        model, error = asyncio.run(overlap())
+        assert isinstance(error, oarlock.Refused) and "async with" in str(error)
+        assert serving(supervisor) is model

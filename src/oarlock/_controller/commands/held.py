@@ -195,7 +195,7 @@ class Held:
     unit: Unit | None = None
     """Has its deadline, if there is one."""
     place: object = None
-    quiet_ticks = 0
+    quiet_ticks = thread = 0
 
     def __init__(self, queue: Queue, number: int, outer: Held | None) -> None:
         self.queue, self.number, self.outer = queue, number, outer

@@ -20,9 +20,13 @@ from oarlock._controller.supervision.runs import Run
 from oarlock._health.mismatch import BROKEN_CHANGE
 from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import split_key
-from oarlock.errors import CommandError
+from oarlock.errors import CommandError, Refused
 
-_SILENT_POLL_S, _LOOK_S = 0.05, 0.001
+_SILENT_POLL_S, _LOOK_S, _GAP_S = 0.05, 0.001, 2.0
+_NO_GAP = (
+    "the update found no moment between steps, because tasks of one event loop keep opening them with a "
+    "plain `with`, which cannot wait: write `async with session.step()` there"
+)
 _CAUGHT = "An update fails if any of its commands does. Catch an expected error inside its command."
 applying: ContextVar[Update | None] = ContextVar("oarlock_applying", default=None)
 """The update whose function the caller is in."""
@@ -62,16 +66,15 @@ def carry_out(run: Run, update: Update, replica: Replica[Any]) -> None:
 def _keep_requests_out(run: Run, session: Session, block: Block) -> bool:
     """First their new steps, and then all calls, until `block` or the run is closed before `fn` begins."""
     streams, check = session._streams, session._generation.check
-    streams.steps.keep_out(
-        lambda: block.is_open() and (run.has_begun or not run.is_closed) and not session.ending
-    )
-    if not _await_earlier_commands(run, session, streams.steps.batches.copy()):
+    steps, passes, overdue = streams.steps, streams.steps.passes, time.monotonic() + _GAP_S
+    steps.keep_out(lambda: block.is_open() and (run.has_begun or not run.is_closed) and not session.ending)
+    if not _await_earlier_commands(run, session, steps.batches.copy()):
         return False
-    while not (
-        streams.steps.is_clear() and streams.exclusive.enter(block, time.monotonic() + _LOOK_S, check)
-    ):
+    while not (steps.is_clear() and streams.exclusive.enter(block, time.monotonic() + _LOOK_S, check)):
         if run.is_closed:
             return False
+        if steps.passes > passes and time.monotonic() > overdue:
+            raise Refused(_NO_GAP)
         time.sleep(_LOOK_S)
     return True
 
