@@ -35,6 +35,22 @@ The same method, on a quiet Zen 3 machine with TLS and rewritten inputs. The fir
 Where workers share cores, going home changed a step by −1% and pinning by +4% with 16 workers on 4 cores. With 64 on 32 they cost 16% and 22%.
 So both lost, and [pinned-while-asleep.patch](pinned-while-asleep.patch) has them. Pinning would also hide a sleeping thread from the agent that divides the cores.
 
+## Beside others
+
+| | Sleeping | Lingering |
+|---|---|---|
+| A busy loop on one of 2 hosts of 4 cores, in turns under steal: p50, p99 in ms | 17, 200 | 13, 60 |
+| Four loops there, where neither holds the load: steps a second, in three turns | 24 | 17 |
+| Two sessions of 8 on 16 cores, one run of 125 steps: p50s; p99s | 3.6, 6.2; 13, 18 | 5.3, 5.4; 16, 22 |
+| Four such sessions: the worst p50 and p99; the most cores for one | 6.6, 33; 1.6 | 5.8, 28; 1.8 |
+
+In the last two rows the sleepers are 76b3c689, which differs in other ways too. The cores show that those sessions stopped lingering, as they should.
+
+Under a real quota of 18 cores, 16 lingering workers and their controller were never throttled in 5 s. With 12 they slept and used 6.8, and were throttled four times in a run that includes their start.
+
+**Open:** the hypervisor held that machine to about 10 cores in all. The two runs that lingered had p50s of 1 and 3 s, and the next, whose spinning the quota rationed, had 11 ms. They were not in turns, so the steal may just have ended.
+If not, heavy steal should count as a quota does, and workers should gather on fewer cores.
+
 ## The rule
 
 A stream's thread *lingers* for 50 ms after its last collective, so an idle session, or one that only runs small commands, sleeps as before. It does not linger:
