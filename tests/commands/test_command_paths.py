@@ -1,6 +1,7 @@
 """The short cuts on a command's way change nothing that a caller can see."""
 
 import asyncio
+import contextlib
 import itertools
 import mmap
 import os
@@ -90,6 +91,18 @@ def test_arrays_refs_and_keywords_go_together_and_odd_arrays_keep_their_meaning(
         assert not session.call(np.shares_memory, whole[:1], whole[1:]).get()
         for odd in whole.T, whole[:, 1], whole[:0], np.array(2.0), whole.astype(">f8"), whole.astype("M8[s]"):
             np.testing.assert_array_equal(session.call(np.copy, odd).get(), odd, strict=True)
+
+
+@pytest.mark.parametrize("depth", [None, 1])
+def test_an_array_is_captured_at_its_call_although_the_command_leaves_later(local, depth, gate):
+    stream, array, sums = local.stream(depth), np.zeros(1000), []
+    stream.send(gate.wait)
+    for in_step in (False, True) * 2:
+        with stream.step() if in_step else contextlib.nullcontext():
+            sums.append(stream.call(np.sum, array))
+            array += 1
+    gate.open()
+    assert [each.get() for each in sums] == [0, 1000, 2000, 3000]
 
 
 def add_one_to_each(_, *arrays):

@@ -24,6 +24,9 @@ from oarlock._protocol.commands import REPLY_CHUNK_BYTES, TURN_BYTES, Raised
 from oarlock._protocol.health import Wait
 from oarlock._queues.memory import QueueMemory
 
+_FLAT_BYTES = REPLY_CHUNK_BYTES + 1024
+"""So that an array of a whole chunk still fits, with its description."""
+
 
 class Replier:
     def __init__(self, health: StreamHealth, memory: QueueMemory, stream: ByteStream, doorbell: int) -> None:
@@ -59,7 +62,7 @@ class Replier:
 
     def prepare(self, value: Any) -> list[Any] | Serialized:
         """The step that runs user code, and so may raise."""
-        return flatten(value, REPLY_CHUNK_BYTES) or Serialized.of_shared(value, self._health.moved)
+        return flatten(value, _FLAT_BYTES) or Serialized.of_shared(value, self._health.moved)
 
     def value(self, fetch: int, prepared: list[Any] | Serialized) -> None:
         if not isinstance(prepared, Serialized):
