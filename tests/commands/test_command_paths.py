@@ -105,6 +105,15 @@ def test_an_array_is_captured_at_its_call_although_the_command_leaves_later(loca
     assert [each.get() for each in sums] == [0, 1000, 2000, 3000]
 
 
+@pytest.mark.parametrize("count", [10, 600, 40_000])
+def test_arrays_in_a_step_arrive_aligned_and_writable(session, count):
+    arrays = [np.ones(count, "i1"), np.ones(count, "G")]
+    for workers, first in itertools.product([session, session.on([1, 2])], ["odd", {"needs": "pickle"}]):
+        with session.step():
+            copies = workers.call(add_one_to_each, first, *arrays)
+        assert [each.tolist() for each in copies.get(2)] == [[2] * count] * 2
+
+
 def add_one_to_each(_, *arrays):
     for array in arrays:
         assert array.flags.aligned

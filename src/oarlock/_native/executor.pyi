@@ -7,3 +7,6 @@ def run_commands(*arguments: Any) -> bool:
     one's `done`; its ring, or None; frames that come before the ring's, of which the last is the next; the
     handlers by kind; and a list that `end_command` must empty.
     """
+
+def without_prefix(payload: bytes | bytearray, size_bytes: int, /) -> bytes | bytearray:
+    """The rest, aligned. That is the same `bytearray`, cut in place, unless it takes a copy to align it."""

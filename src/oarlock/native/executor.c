@@ -6,8 +6,13 @@
 #include "permits.h"
 #include "ring.h"
 
-enum { SEND = 1, POSITIONAL = 0 }; /* As in _protocol/commands.py and _codec/decoder.py. */
-enum { SMALL_BYTES = 512, BATCH_BYTES = 4096 };
+enum {
+    SEND = 1,
+    IN_STEP = 26,
+    STEP_PREFIX_BYTES = 9,
+    POSITIONAL = 0
+}; /* As in _protocol/commands.py and _codec/decoder.py. */
+enum { SMALL_BYTES = 512, BATCH_BYTES = 4096, LARGE_BYTES = 16 << 10 };
 enum { TURN_NS = 1000000 }; /* Only Python lets signal handlers and other threads run. */
 
 typedef struct {
@@ -48,13 +53,37 @@ static bool pop_frame(PyObject *frames, Command *command) {
     return Py_NewRef(command->payload);
 }
 
+/* A bytearray drops its first bytes without a copy, unless they are most of it. */
+static bool drop_front(PyObject *bytes, size_t count) { return !PySequence_DelSlice(bytes, 0, count); }
+
+/* Placed so that the command inside is aligned, and `without_prefix` need not copy it. */
+static PyObject *take_step(Cursor *c, const Header *header) {
+    size_t skew = ALIGN - STEP_PREFIX_BYTES;
+    Owned *payload = PyByteArray_FromStringAndSize(NULL, skew + header->length);
+    if (!payload || !drop_front(payload, skew)) return NULL;
+    PyThreadState *thread = release_gil(header->length);
+    Parsed parsed = take_payload(c, header, PyByteArray_AS_STRING(payload), AT_ONCE);
+    retake_gil(thread);
+    return parsed == COMPLETE ? Py_NewRef(payload) : raise_corrupt(parsed, header, (Expected){0});
+}
+
+static PyObject *py_without_prefix(PyObject *module, ARGUMENTS) {
+    PyObject *payload;
+    uint64_t size;
+    PARSE("on", &payload, &size);
+    if (!PyByteArray_CheckExact(payload) || ((uintptr_t)PyByteArray_AS_STRING(payload) + size) % ALIGN)
+        return PySequence_GetSlice(payload, size, PY_SSIZE_T_MAX);
+    return drop_front(payload, size) ? Py_NewRef(payload) : NULL;
+}
+
 static bool take_frame(Ring *ring, Command *command) {
     Header *header = &command->header;
     Cursor c;
     if (next_header(ring, header, &c) != COMPLETE) return false;
     command->payload = NULL;
     if (header->length > SMALL_BYTES || !is_positional_send(header)) {
-        if (!(command->payload = take_bytes(&c, header))) return false;
+        bool is_large_step = header->kind == IN_STEP && header->length >= LARGE_BYTES;
+        if (!(command->payload = (is_large_step ? take_step : take_bytes)(&c, header))) return false;
     } else if (take_payload(&c, header, command->small, AT_ONCE) != COMPLETE) {
         return raise_corrupt(BAD_PAYLOAD, header, (Expected){0});
     }
@@ -126,7 +155,7 @@ static PyObject *py_run_commands(PyObject *module, ARGUMENTS) {
     return PyErr_Occurred() ? NULL : PyBool_FromLong(last > first);
 }
 
-static PyMethodDef functions[] = {EXPORT(run_commands), {NULL}};
+static PyMethodDef functions[] = {EXPORT(run_commands), EXPORT(without_prefix), {NULL}};
 ON_IMPORT(module) {
     return INTERN(command) || INTERN(end_command) || INTERN(end_send) || INTERN(finish) || INTERN(pending) ||
            INTERN(refuse_gap) || INTERN(spans) || PyModule_AddFunctions(module, functions);

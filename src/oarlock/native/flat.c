@@ -4,7 +4,7 @@
 #include "objects.h"
 #include <marshal.h>
 
-enum { ALIGN = 16, MOST_ARRAYS = (MAX_PARTS - 6) / 2 }; /* Wrappings and the head need the other parts. */
+enum { MOST_ARRAYS = (MAX_PARTS - 6) / 2 }; /* Wrappings and the head need the other parts. */
 
 static PyObject *array_type, *dtype_names, *name_dtype, *dtype_named, *dtype_name;
 static const char ZEROS[ALIGN];

@@ -2,6 +2,7 @@
 #pragma once
 #include "native.h"
 
+enum { ALIGN = 16 };
 enum { MARSHAL_VERSION = 2 }; /* The last that keeps no table of repeated objects. */
 
 /* The values that marshal carries faithfully, and that nothing can alter. Subclasses are neither. */
