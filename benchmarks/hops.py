@@ -2,7 +2,7 @@
 
     python benchmarks/hops.py WORKERS SECONDS [STEP_MS]
 
-The hosts in OARLOCK_HOSTS must share this machine's clock and process ids, as those of rack.py do.
+It makes a rack of two hosts with TLS. Any in OARLOCK_HOSTS must share this machine's clock and process ids.
 """
 
 import contextlib
@@ -14,6 +14,8 @@ import time
 from collections import Counter
 from functools import partial
 from pathlib import Path
+
+from rack import Rack
 
 import oarlock
 from oarlock._protocol.commands import WINDOW_BYTES
@@ -107,6 +109,10 @@ def time_small_commands(system, rate, duration_s=2):
 
 if __name__ == "__main__":
     workers, duration_s, step_ms = [*map(float, sys.argv[1:]), Load.step_ms][:3]
+    if "OARLOCK_HOSTS" not in os.environ:
+        slots = -(-int(workers) // 2)
+        rack = Rack(2, min(slots, len(os.sched_getaffinity(0)) // 2), slots, agents="tls")
+        os.execvp((command := [*rack.prefix(), sys.executable, *sys.argv])[0], command)
     with oarlock.Session(int(workers), hosts=os.environ["OARLOCK_HOSTS"].split(",")) as session:
         system = TimedSystem(session, given_agents=True)
         system.prepare(1, False)
