@@ -18,10 +18,12 @@ import oarlock
 from oarlock._controller.placement.host_list import hosts_in_setting
 
 from .meters import Figures
-from .options import Hosts, Json, Seed, choose_seed, report
+from .open_loop import Load
+from .options import Hosts, Json, Rate, Seed, choose_seed, report
 from .workload import WrongAnswer
 
 _CLIENTS, _PAUSE_S, _LIMIT_S, _LONG_REQUEST_S = 8, 0.01, 600, 50
+_TICK_S, _MOST_AT_ONCE = 0.002, 500
 _SETTLE_S, _WATCH_S = 2, 6
 """A broken replica's failures count from the first of these times until the second."""
 
@@ -50,16 +52,18 @@ class _Request(NamedTuple):
 class _Traffic:
     """A few keys are far busier than the rest. No answer may be older than one that came before its call."""
 
-    def __init__(self, supervisor: oarlock.Supervisor[_Model], seed: int) -> None:
-        self._supervisor, self._seeds = supervisor, itertools.count(seed)
+    def __init__(self, supervisor: oarlock.Supervisor[_Model], seed: int, rate: int) -> None:
+        self._supervisor, self._seeds, self._rate = supervisor, itertools.count(seed), rate
+        self.small_per_s = 0.0
         self.requests: list[_Request] = []
         self.least_version, self.most_version = 1, 1
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
-        with ThreadPoolExecutor(_CLIENTS) as pool:
+        with ThreadPoolExecutor(_CLIENTS + 1) as pool:
             is_over = threading.Event()
             clients = [pool.submit(self._client, is_over) for _ in range(_CLIENTS)]
+            clients.append(pool.submit(self._send_small_commands, is_over))
             try:
                 yield
             finally:
@@ -82,6 +86,16 @@ class _Traffic:
                 raise WrongAnswer(f"an answer had version {version}, after one with version {least}")
             self.least_version = max(self.least_version, version)
             self.requests.append(_Request(began, waited_s, False))
+
+    def _send_small_commands(self, is_over: threading.Event) -> None:
+        """As many as are due go in one block, and those that a closed replica has delayed catch up."""
+        began, sent = time.monotonic(), 0
+        while not is_over.wait(_TICK_S):
+            due = min(int((time.monotonic() - began) * self._rate) - sent, _MOST_AT_ONCE)
+            with contextlib.suppress(oarlock.SessionEnded), self._supervisor.use() as model:
+                for _ in range(due):
+                    model.session.send(abs, sent := sent + 1)
+            self.small_per_s = sent / (time.monotonic() - began)
 
     def since(self, moment: float) -> list[_Request]:
         return [each for each in self.requests if each.began >= moment]
@@ -162,13 +176,15 @@ def _update_beside_a_long_request(
     }
 
 
-def measure(hosts: list[str], count: int, workers: int, work_s: float, seed: int) -> Iterator[Figures]:
+def measure(
+    hosts: list[str], count: int, workers: int, work_s: float, seed: int, rate: int
+) -> Iterator[Figures]:
     with oarlock.Supervisor(
         lambda session: _Model(session, work_s), workers, hosts=hosts, replicas=count, on_failure=id
     ) as supervisor:
         yield {"start_s": _time_until(lambda: supervisor.serving == count)}
         yield {"use_us": _use_us(supervisor, False), "use_with_key_us": _use_us(supervisor, True)}
-        traffic, opened = _Traffic(supervisor, seed), list[int]()
+        traffic, opened = _Traffic(supervisor, seed, rate), list[int]()
         with traffic.running():
             yield {
                 "update_s": traffic.update(work_s, lambda: opened.append(len(supervisor._roster.open))),
@@ -182,6 +198,7 @@ def measure(hosts: list[str], count: int, workers: int, work_s: float, seed: int
             _time_until(lambda: supervisor.serving == 1)
             yield _update_beside_a_long_request(supervisor, traffic, work_s)
         yield {"lone_use_us": _use_us(supervisor, False), "requests": len(traffic.requests)}
+        yield {"small_commands_per_s": traffic.small_per_s}
 
 
 def replicas(
@@ -189,6 +206,7 @@ def replicas(
     workers: Annotated[int, typer.Option(min=1, help="Worker processes in each replica.")] = 1,
     hosts: Hosts = "4",
     work_s: Annotated[float, typer.Option(min=0, max=300, help="How long a set-up and an update take.")] = 1,
+    rate: Rate = Load.rate,
     seed: Seed = None,
     as_json: Json = False,
 ) -> None:
@@ -201,5 +219,5 @@ def replicas(
         if not addresses:
             slots = workers * -(-count // int(hosts))
             addresses = stack.enter_context(oarlock.local_fleet(int(hosts), slots)).hosts
-        for more in measure(addresses, count, workers, work_s, seed):
+        for more in measure(addresses, count, workers, work_s, seed, rate):
             figures |= more
