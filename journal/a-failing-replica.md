@@ -19,10 +19,9 @@ A failure is a failed command, and not an exception that leaves a block: program
 
 ## Wrong guesses
 
-The seeded histories found each of these.
-
 - **A trial that counted all of its probes.** After a spell in which every request failed, the early probes kept a mended replica shunned for over 6 s. A run of successes now clears it, and a success is followed by the next probe at once.
-- **Shunning at any rate that stood out.** With 2% bad requests, 31 of 700 histories ended with a healthy replica still on trial, since 4% takes a hundred probes to refute. The least rate is now a tenth.
+- **A least rate of a tenth.** With 2% bad requests, 31 of 700 histories ended with a healthy replica still on trial, since 4% takes a hundred probes to refute. A least rate cured that, but missed a replica that fails all of 25 steps a second among
+  20,000 small requests. Rare failures are now judged over 5 to 10 s, and their probes go in batches, up to a fair share of the traffic. In 12 such histories it was ejected after 1.5 to 3.5 s, and in 12 where all failed alike none was shunned.
 - **Judging at every turn.** In 1 of 2,000 histories, probes had failed in a spell of bad requests, and the peers' rate then fell until a healthy replica stood out. Only a fresh failure now ejects one.
 - **Python's `hash` for a key's home.** That of bytes differs in each process, so a seeded test failed only now and then. That of a pair of integers gave two replicas 5,209 and 11,172 buckets. It is now XXH3.
 
@@ -41,4 +40,4 @@ A key's home is remembered for each of 16,381 buckets. Sampling two replicas wou
 | 32, with `async with` | 29.3 | 6.4 |
 | 32, beside 64 open blocks | 56.1 | 6.8 |
 
-**Tests.** `tests/fleet/test_ejection.py`, and 1,050 seeded histories in `tests/fleet/test_failing_histories.py`.
+**Tests.** `tests/fleet/test_ejection.py`, and 1,060 seeded histories in `tests/fleet/test_failing_histories.py`.

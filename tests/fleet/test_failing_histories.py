@@ -93,6 +93,17 @@ def test_a_replica_that_fails_a_third_is_replaced():
         assert service.ejected == [broken]
 
 
+def test_a_replica_that_fails_only_its_few_steps_among_many_small_requests_is_replaced():
+    for seed in range(10):
+        service = Service(seed)
+        service.rate, service.work_s, service.has_keys = 2000, 0.001, False
+        service.run(1, lambda _: False)
+        rng, broken = service.rng, service.busiest()
+        while not service.ejected and service.now < 20:
+            service.run(1, lambda replica, rng=rng, broken=broken: replica is broken and rng.random() < 0.01)
+        assert service.ejected == [broken]
+
+
 @pytest.mark.parametrize("trouble", ["one key", "all fail now and then", "all fail for a while"])
 def test_bad_requests_cost_no_replica_and_half_stay_trusted(trouble):
     for seed in range(200):

@@ -20,12 +20,14 @@ from typing import Any
 from oarlock._controller.supervision.replica import Replica
 from oarlock._controller.supervision.roster import Roster
 
-_WINDOWS = 8, 100
-"""A replica's last few requests show a sudden fault, and its last hundred one that is only frequent."""
-_LEAST_FAILURES, _LEAST_RATE, _LEAST_ODDS = 4, 0.1, 8
+_LAST_FEW, _PERIOD_S = 8, 5.0
+"""A replica's last few requests show a sudden fault. Its last two periods show one that only some requests
+meet, such as steps among many small commands."""
+_LEAST_FAILURES, _LEAST_ODDS = 4, 8
 _SHUN_AT, _REPLACE_AT = 8.0, 11.0
 """Chance would give such a run of failures less than once in e to this power."""
-_PROBE_S, _MOST_PROBES = 0.2, 100
+_PROBE_S, _MOST_EXPECTED = 0.2, 25
+"""A trial ends once the replica would have failed that many probes, at the rate for which it was shunned."""
 _SPARE_FAILURES, _REQUESTS_A_PROBE = 5, 200
 """Probes may fail that many more requests than the peers would have, and then one in that many."""
 _KEPT_KEYS = 10_000
@@ -40,6 +42,9 @@ class Tally:
     def add(self, outcomes: Sequence[bool]) -> None:
         self.requests += len(outcomes)
         self.failures += sum(outcomes)
+
+    def __add__(self, other: Tally) -> Tally:
+        return Tally(self.requests + other.requests, self.failures + other.failures)
 
     @property
     def rate(self) -> float:
@@ -73,17 +78,23 @@ class _Trial:
     streak: int = 0
     """Of probes that have succeeded."""
     has_just_failed: bool = False
+    batch: int = 1
+    """How many probes go together. Rare failures need many."""
 
     def note_probe(self, has_failed: bool) -> None:
+        """Bad requests may come in a burst, so one turn's failures count once."""
+        if has_failed and self.has_just_failed:
+            self.ignored += 1
+            return
         self.probes.add([has_failed])
         self.streak = 0 if has_failed else self.streak + 1
-        self.has_just_failed = has_failed
+        self.has_just_failed |= has_failed
 
     def is_due(self, now: float, would_decide: bool) -> bool:
         """Whether a probe is. One that has yet to end counts as a failure."""
         probes, under_way = self.probes, self.offered - self.ignored - self.probes.requests
         excess = 0 if self.streak or would_decide else probes.failures - self.peers.rate * probes.requests
-        is_spare = under_way + excess < (1 if would_decide else _SPARE_FAILURES)
+        is_spare = under_way // self.batch + excess < (1 if would_decide else _SPARE_FAILURES)
         is_earned = self.peers.requests >= self.probed_at + _REQUESTS_A_PROBE
         return (is_spare or is_earned) and (self.streak > 0 or now >= self.next_probe_at)
 
@@ -92,7 +103,8 @@ class _Trial:
         probes = self.probes
         is_usual = probes.requests >= _LEAST_FAILURES and probes.rate <= 2 * self.peers.rate
         has_mended = self.streak * min(self.rate, 0.5) >= _LEAST_FAILURES
-        return has_mended or (is_usual and self.peers.rate > self.rate / 4) or probes.requests >= _MOST_PROBES
+        is_too_long = probes.requests * min(self.rate, 0.25) >= _MOST_EXPECTED
+        return has_mended or is_too_long or (is_usual and self.peers.rate > self.rate / 4)
 
 
 @dataclass
@@ -100,13 +112,15 @@ class _Record:
     failed_commands: int
     unexplained: int = 0
     """Failed commands that no block's end has accounted for yet."""
-    recent: deque[bool] = field(default_factory=lambda: deque(maxlen=max(_WINDOWS)))
+    recent: deque[bool] = field(default_factory=lambda: deque(maxlen=100))
+    periods: tuple[Tally, Tally] = field(default_factory=lambda: (Tally(), Tally()))
     trial: _Trial | None = None
 
 
 class Failing:
     def __init__(self) -> None:
         self._records: dict[Replica[Any], _Record] = {}
+        self._period = 0.0
         self._failed_on: dict[int, _Record | None] = {}
         """By key, where its last request failed, or None if the one before failed elsewhere."""
 
@@ -114,11 +128,17 @@ class Failing:
         """Shuns and ejects replicas, and gives the router those that are due a probe."""
         known, serving = self._records, roster.serving
         self._records = {each: known.get(each) or _Record(sum(each.failures.counts)) for each in serving}
+        if (period := now // _PERIOD_S) != self._period:
+            self._period = period
+            for record in self._records.values():
+                record.periods = record.periods[1], Tally()
         ended = [self._read(*each) for each in self._records.items()]
         for replica, record in self._records.items():
             if record.trial:
                 for outcomes in ended:
                     record.trial.peers.add(outcomes)
+                share = sum(map(len, ended)) // len(ended)
+                record.trial.batch = max(1, min(share, int(1 / (4 * record.trial.rate))))
                 self._try(replica, record, roster, now)
         for (replica, record), outcomes in zip(self._records.items(), ended, strict=True):
             if any(outcomes) and not record.trial:
@@ -152,6 +172,7 @@ class Failing:
             errors = min(errors, replica.blocks.count() + (not raised))
         record.unexplained = errors
         record.recent.extend(outcomes)
+        record.periods[1].add(outcomes)
         return outcomes
 
     def _counts(self, key: int, record: _Record, has_failed: bool) -> bool:
@@ -167,11 +188,13 @@ class Failing:
         others = [each for each in self._records.values() if each is not record and not each.trial]
         if 2 * len(others) < len(self._records):
             return
-        peers, recent = Tally(), list(record.recent)
+        lately, few = Tally(), Tally()
+        few.add([*record.recent][-_LAST_FEW:])
         for each in others:
-            peers.add(each.recent)
-        for own in (Tally(len(last), sum(last)) for last in (recent[-size:] for size in _WINDOWS)):
-            if own.rate >= _LEAST_RATE and own.stands_out(peers.rate, _SHUN_AT):
+            lately.add(each.recent)
+        peers = sum((period for each in others for period in each.periods), Tally())
+        for own, usual in (few, lately.rate), (sum(record.periods, Tally()), peers.cautious_rate):
+            if own.stands_out(usual, _SHUN_AT):
                 replica.is_shunned, record.trial = True, _Trial(own.rate, now + _PROBE_S)
                 return _log.warning(
                     "%d of the last %d requests have failed on the replica on %s, so it gets few for now",
@@ -190,11 +213,12 @@ class Failing:
         elif trial.is_cleared:
             replica.is_shunned, record.trial = False, None
             record.recent.clear()
+            record.periods = Tally(), Tally()
             _log.warning("the replica on %s fails no more than its peers", ", ".join(sorted(replica.hosts)))
         elif trial.is_due(now, stands_out) and replica in roster.open and replica not in roster.router.probes:
             trial.next_probe_at, trial.probed_at = now + _PROBE_S, trial.peers.requests
-            trial.offered += 1
-            roster.router.probes.append(replica)
+            trial.offered += trial.batch
+            roster.router.probes.extend([replica] * trial.batch)
 
 
 def _eject(replica: Replica[Any], own: Tally, peers: Tally) -> None:
