@@ -896,3 +896,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A short outage costs its length](a-short-outage-costs-its-length.md) | A timeout that is raised before it comes makes TCP send again on time. |
 | [A step is issued whole](steps-are-issued-whole.md) | One native call numbers it as its block ends, so nothing waits for an open step. |
 | [One thread reads for all sessions](one-thread-for-io.md) | With native steps and fetches, and a watcher for a tenant that blocks it |
+| [Saves across a real loss of power](a-real-loss-of-power.md) | Three hosts drop their unsynced writes at once |
