@@ -1,5 +1,6 @@
 """A value's copies go to hosts that do not fail together."""
 
+import contextlib
 import signal
 
 import pytest
@@ -67,3 +68,26 @@ def test_a_save_outlasts_a_silent_domain_and_gets_a_copy_there_later(agents, tmp
     for host in hosts[:2]:
         agents.stop(host, signal.SIGKILL)
     check_on(hosts[2], {SMALL: saved})
+
+
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+def test_a_domain_that_is_back_gets_the_next_copy(agents, tmp_path, fault, patient_placement):
+    hosts, path = start(agents, tmp_path, "aabb", "file")
+    with oarlock.Session(1, hosts=path) as session:
+        assert session.members[0].host == hosts[0]
+        with contextlib.ExitStack() as back:
+            if fault == "restart":
+                agents.kill(*hosts[2:])
+                back.callback(agents.start, *hosts[2:])
+            for host in hosts[2:] * (fault == "pause"):
+                back.enter_context(paused(agents.processes[host].pid))
+            assert {*save(session, 1).hosts} == {*hosts[:2]}
+        fleet = session._queue.streams.pusher.saves.fleet()
+        until(lambda: not fleet._greeted, PATIENCE_S)
+        assert {*save(session, 2).hosts} & {*hosts[2:]}
+
+
+def test_silent_hosts_do_not_keep_copies_from_the_rest_of_their_domain(agents, tmp_path):
+    hosts, path = start(agents, tmp_path, "aabbb", "file")
+    with paused(agents.processes[hosts[2]].pid), paused(agents.processes[hosts[3]].pid):
+        assert {*save_on_the_first(hosts, path).hosts} == {hosts[0], hosts[4]}

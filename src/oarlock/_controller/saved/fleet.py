@@ -8,22 +8,25 @@ import math
 import random
 import socket
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
+from functools import partial
 
 from oarlock._controller.generation import Generation
 from oarlock._controller.placement.connectors import last_domains
 from oarlock._controller.placement.host_domains import HostDomains
+from oarlock._controller.saved.client import holds_client
 from oarlock._io.addresses import is_loopback, normal_host, resolve, split_address
 from oarlock._io.byte_stream import deadline
 from oarlock._protocol.domains import Site, shares_domain
 from oarlock._protocol.hold_addresses import is_here, on_machine
-from oarlock.errors import OarlockError
+from oarlock._protocol.holds import Held, Renew
+from oarlock.errors import ChannelTimeout, OarlockError
 
 _SPARES = 8
-_AVOID_S, _LOOKUP_S = 60.0, 1.0
+_AVOID_S, _LOOKUP_S, _GREET_S = 60.0, 1.0, 0.5
 _SILENT_HOSTS = 2
-"""So many in one domain, and it is taken for lost. Each has cost a save 5 s."""
+"""So many in one domain, and the rest are taken for lost until they answer. Each may have cost a save 5 s."""
 
 
 def _outward_ip(hosts: Iterable[str]) -> str:
@@ -64,7 +67,10 @@ class Fleet:
         else:
             self._outward = {}
         self._failed_at_s: dict[str, float] = earlier._failed_at_s if earlier else {}
-        self._silent_at_s: dict[str, float] = earlier._silent_at_s if earlier else {}
+        self._slow_at_s: dict[str, float] = earlier._slow_at_s if earlier else {}
+        """Those that took long to fail, and have not answered since."""
+        self._answered_at_s: dict[str, float] = earlier._answered_at_s if earlier else {}
+        self._greeted: set[str] = earlier._greeted if earlier else set()
         self._unknown = {host for host in self._ring if not self.knows_domain(host)}
         self._known_domains = {*map(self._domain, self._ring)}
         self.spare_hosts = self._choose_spares()
@@ -113,12 +119,36 @@ class Fleet:
         last_domains[self._as_listed.get(host, host)] = domain
         self._unknown.discard(host)
         self._known_domains.add(self._domain(host))
-        self._silent_at_s.pop(host, None)
+        self._answered_at_s[host] = time.monotonic()
+        self._slow_at_s.pop(host, None)
 
-    def note_failure(self, host: str, is_silent: bool) -> None:
+    def note_failure(self, host: str, is_slow: bool = False) -> None:
         self._failed_at_s[host] = time.monotonic()
-        if is_silent:
-            self._silent_at_s[host] = time.monotonic()
+        if is_slow:
+            self._slow_at_s[host] = time.monotonic()
+
+    def note_silence(self, host: str) -> None:
+        """Saves cannot afford to find out when it is back, or whether its domain has gone with it."""
+        self.note_failure(host, is_slow=True)
+        if domain := self._domain(host):
+            mates = (
+                each for each in self._ring if self._domain(each) == domain and each not in self._slow_at_s
+            )
+            for each in {host, *itertools.islice(mates, _SPARES)} - self._greeted:
+                self._greeted.add(each)
+                self._greet(each, time.monotonic() + _AVOID_S)
+
+    def _greet(self, host: str, until_s: float) -> None:
+        def hear(answer: Held | OarlockError) -> None:
+            if isinstance(answer, Held):
+                self.note_answer(host, caller.domain)
+            elif time.monotonic() < until_s:
+                if isinstance(answer, ChannelTimeout):
+                    self.note_failure(host, is_slow=True)
+                return holds_client().loop.after(_GREET_S, partial(self._greet, host, until_s))
+            self._greeted.discard(host)
+
+        caller = holds_client().hosts.ask(host, self.secret, Renew(""), hear)
 
     def best(
         self,
@@ -127,30 +157,36 @@ class Fleet:
         last: Container[str],
         loads: Mapping[str, int],
         may_ask: bool,
+        may_retry: bool,
     ) -> str:
         """The host for another copy of what `holders` have, if any is left.
 
         `loads` are the copies of this save that hosts have been given. With `may_ask`, a host that has yet
-        to say its domain counts as one in another.
+        to say its domain counts as one in another. With `may_retry`, one in another comes first even if it
+        has failed lately, unless that took long.
         """
         sites, recent_s = [*map(self.site, holders)], time.monotonic() - _AVOID_S
-        is_named = any(each.domain for each in sites)
-        silent = Counter(self._domain(host) for host, at_s in self._silent_at_s.items() if at_s > recent_s)
+        is_named, slow = any(each.domain for each in sites), defaultdict[str, list[float]](list)
+        for host, at_s in self._slow_at_s.items():
+            slow[self._domain(host)] += [at_s] * (at_s > recent_s)
         may_be_apart = (may_ask and self._unknown) or self._known_domains - {each.domain for each in sites}
 
         def drawbacks(host: str) -> tuple[float, ...]:
             failed_s = max(0, self._failed_at_s.get(host, -math.inf) - recent_s)
             if not is_named:
                 return host in last, failed_s
-            site = self.site(host)
+            site, answered_s = self.site(host), self._answered_at_s.get(host, -math.inf)
             is_near = shares_domain(site, sites) or not (may_ask or self.knows_domain(host))
-            lost = silent[site.domain]
+            is_slow = self._slow_at_s.get(host, -math.inf) > recent_s
+            doubts = len(slow[site.domain]) if answered_s < min(slow[site.domain], default=-math.inf) else 0
+            is_useless = doubts >= _SILENT_HOSTS or (bool(failed_s) and not may_retry)
             return (
                 host in last,
-                failed_s,
-                lost >= _SILENT_HOSTS,
+                is_slow,
+                is_useless,
                 is_near and bool(may_be_apart),
-                lost,
+                failed_s,
+                doubts,
                 loads[host],
             )
 
