@@ -1,4 +1,4 @@
-"""What happened on this host: the agent's log, and the recent endings that `oarlock status` shows.
+"""What happened on this host: the agent's log, and the recent endings that `status` and `logs` show.
 
 No line blocks the agent. A file or a terminal cannot say whether a write would wait, so a child writes there.
 """
@@ -32,6 +32,8 @@ class EventLog:
         """A `quiet` agent shares its standard error with a controller, and logs only its own faults."""
         self._quiet, self._skipped = quiet, 0
         self.endings: deque[Ending] = deque(maxlen=MAX_ENDINGS)
+        self.outputs: dict[str, dict[int, bytes]] = {}
+        """By generation and rank, the last that workers printed."""
         self.on_ending: Callable[[], object] = bool
         self._writer: socket.socket | None = None
         mode = os.fstat(_STDERR).st_mode
@@ -44,13 +46,21 @@ class EventLog:
         ranks = f"ranks {node.first} to {node.ranks[-1]} of {spec.size}"
         self.note(f"{_title(spec)} started: {ranks}, for controller {controller}")
 
-    def ended(self, spec: Spec, controller: str, cause: Cause) -> None:
+    def ended(self, spec: Spec, controller: str, cause: Cause, output: dict[int, bytes]) -> None:
         text = cause.text[:_MAX_CAUSE_CHARS]
         self.endings.append(
             Ending(spec.generation, spec.session_name, controller, cause.kind, text, time.time())
         )
+        self.keep_outputs({spec.generation: output})
         self.on_ending()
         self.note(f"{_title(spec)} ended: {cause.kind}: {text}")
+
+    def keep_outputs(self, more: dict[str, dict[int, bytes]]) -> None:
+        """Each goes with its ending."""
+        known = self.outputs | more
+        self.outputs = {
+            each.generation: known[each.generation] for each in self.endings if known.get(each.generation)
+        }
 
     def note(self, text: str) -> None:
         if not self._quiet:

@@ -52,7 +52,9 @@ class Launcher:
             loop,
             slots,
             self.templates,
-            lambda held, relay: history.ended(relay.spec, held.controller, relay.cause),
+            lambda held, relay: history.ended(
+                relay.spec, held.controller, relay.cause, relay.printed.last_output
+            ),
         )
         self.counts: Counter[str] = Counter()
 

@@ -17,11 +17,13 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from oarlock._host.last_output import LastOutput
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame, encode
 from oarlock._io.loop import Connection, Loop
 from oarlock._os.linux import F_GETPIPE_SZ
+from oarlock._os.memfd import memory_file
 from oarlock._os.spool import Spool
 from oarlock._protocol.output import (
     ALIVE,
@@ -44,7 +46,9 @@ _CHECK_S = 0.1
 
 
 class OutputSender:
-    def __init__(self, loop: Loop) -> None:
+    def __init__(self, loop: Loop, ranks: range) -> None:
+        self.last_fd = memory_file("oarlock-last-output")
+        self._last = LastOutput(self.last_fd, ranks)
         self._loop, self.printed_fd = loop, os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         """Its count reaches the controller through the agent, so that no backlog holds it up."""
         self._sources: dict[ByteStream, Callable[..., int]] = {}
@@ -156,6 +160,8 @@ class OutputSender:
             self._loop.on_readable(source.read_fd, None)
             del self._sources[source]
             source.close()
+        if data:
+            self._last.add(rank, data)
         if not data or not self._link:
             return 0
         os.eventfd_write(self.printed_fd, len(data))
@@ -192,8 +198,9 @@ class OutputSender:
 
     def say(self, rank: int, text: str) -> None:
         """Adds a line to a worker's standard error."""
+        self._last.add(rank, line := f"oarlock: {text}\n".encode())
         if self._link:
-            os.eventfd_write(self.printed_fd, len(line := f"oarlock: {text}\n".encode()))
+            os.eventfd_write(self.printed_fd, len(line))
             self._post(encode(TEXT, rank, 2, line))
 
     def report_exit(self, rank: int, code: int) -> None:

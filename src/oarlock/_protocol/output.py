@@ -1,5 +1,7 @@
 """The link on which a relay sends its workers' output to the controller."""
 
+from oarlock._io.frames import decoder_for
+
 TEXT = 32
 """Bytes as a worker wrote them. The frame's detail is its rank, and the number is its descriptor."""
 SPOOLED = 41
@@ -25,6 +27,11 @@ ALIVE = 43
 """Sent every `PING_S` on an idle link, until the workers have gone or been killed."""
 SPANS = 45
 """Ahead of `STOPPED`, a piece of a trace that the ending has cut short, with its rank and its stream."""
+
+LAST_BYTES_A_WORKER, LAST_BYTES_A_HOST = 32 << 10, 256 << 10
+"""What an agent keeps of an ended generation's output."""
+LAST_OUTPUT = decoder_for(dict[int, bytes])
+"""That, by rank. It answers the route `logs` of any version, whose body is a generation."""
 
 MAX_WAITING_BYTES = 16 << 20
 STALL_S = 2.0

@@ -29,6 +29,7 @@ from oarlock.bench.subcommands import app as bench
 from oarlock.bench.swap_tail import swap_tail
 from oarlock.bench.transfer_subcommands import beside, load, swap
 from oarlock.cli.drain import drain
+from oarlock.cli.logs import logs
 from oarlock.cli.release import release
 from oarlock.cli.run import SETTINGS, run
 from oarlock.cli.status import status
@@ -40,6 +41,7 @@ for benchmark in (load, cold_start, swap, swap_tail, beside, fleet):
 app.add_typer(bench, name="bench")
 app.command(context_settings=SETTINGS)(run)
 app.command()(status)
+app.command()(logs)
 app.command()(drain)
 app.command()(release)
 

@@ -28,7 +28,7 @@ from oarlock.errors import ControllerLost
 
 _STACK_S = 10
 _ENDINGS_SHOWN = 10
-_TELLING_PART = 8
+TELLING_PART = 8
 """Characters of an id. Fewer may be, by chance, the name of a session whose hosts do not answer."""
 _TEXT = decoder_for(str)
 Hosts = Annotated[
@@ -121,11 +121,16 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
                 session.role, session.version = reservation.label.role, reservation.label.version
             session.slots += reservation.slots
             session.ranks.setdefault(host, []).extend(reservation.ranks)
+    return Fleet(rows, list(sessions.values()), first_causes(endings))
+
+
+def first_causes(endings: Iterable[Ending]) -> list[Ending]:
+    """Oldest first, and each generation once."""
     # A host that was cut off blames the controller. It learns of an ending last, but its clock may be behind.
     first: dict[str, Ending] = {}
     for ending in sorted(endings, key=lambda each: (each.error == ControllerLost.__name__, each.ended_at)):
         first.setdefault(ending.generation, ending)
-    return Fleet(rows, list(sessions.values()), sorted(first.values(), key=lambda each: each.ended_at))
+    return sorted(first.values(), key=lambda each: each.ended_at)
 
 
 def printable(text: str) -> str:
@@ -256,7 +261,7 @@ def _find(fleet: Fleet, wanted: str) -> list[SessionRow]:
     found = [each for each in running if each.name == wanted]
     ended = [each for each in fleet.endings if each.name == wanted]
     silent = [each for each in fleet.hosts if each.state == "unreachable"]
-    if not found and not ended and (not silent or len(wanted) >= _TELLING_PART):
+    if not found and not ended and (not silent or len(wanted) >= TELLING_PART):
         found = [each for each in running if wanted in each.generation]
         ended = [each for each in fleet.endings if wanted in each.generation]
     last = "".join(f"session {each.generation} ended with {each.error}: {each.cause}" for each in ended[-1:])

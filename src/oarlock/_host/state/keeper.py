@@ -1,7 +1,7 @@
 """The agent's child that owns the state folder, so that only it ever waits for a disk.
 
     lock        held for as long as this process lives
-    host.log    the drain and the recent endings
+    host.log    the drain, the recent endings and their last output
     holds.log   a record for each save, and the folder's clock
     parts/      a file for each part, with exactly its bytes
 
