@@ -135,6 +135,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | Entry | In short |
 |---|---|
 | [Saved values](saved-values.md) | Agents keep workers' values in memory, on several hosts, and no byte passes through a controller. |
+| [A confirmed save is on disk](saves-on-disk.md) | A child of the agent writes parts and a log. A returning hold asks its other hosts before it counts. |
 | [Who makes a lost copy again](repairing-saved-values.md) | The holders do, with no controller or directory. |
 | [A marker is saved by name, or not at all](a-marker-is-saved-by-name.md) | The search of containers is gone. It also proves that some of 0.7.0's markers have no name. |
 | [Silence ends no claim](silence-ends-no-claim.md) | Only a release or a death that is seen does, so operators get `oarlock release`. |
@@ -146,6 +147,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | Entry | In short |
 |---|---|
 | [Placement without a master](placement.md) | A controller asks hosts for their free slots, and then takes them. The next two entries changed how it searches and waits. |
+| [Domains, and one ranking](domains.md) | A session stays in one, and copies and replicas go to different ones. With no names, copies go far away in the list. |
+| [The last output of an ended generation](the-last-output.md) | A ring for each worker, which outlasts its relay. |
 | [Placement in a large fleet](placement-in-a-large-fleet.md) | A search's work follows the size of the session, and not of the fleet. |
 | [Waiting in line for slots](waiting-in-line-for-slots.md) | Agents order waiting sessions alike, so a small one cannot starve a large one. |
 | [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Hosts are launched eight at a time, `status` uses every core, and a busy controller no longer takes the fleet for full. |

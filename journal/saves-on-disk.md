@@ -1,0 +1,41 @@
+# A confirmed save is on disk
+
+**Problem.** Agents kept saved values only in memory. Killing them all lost every value, such as weights that a trainer had just published, and a restarted agent forgot its drain.
+
+## The disk is a copy of memory
+
+Values are still served from sealed memory files, and the disk is only written, and read at a start. So restores, the shard server and the quota did not change, and a stalled disk cannot hold up a read. The cost is that a value must fit in memory, and comes back only at the speed of reading it.
+
+An agent has no threads, since it forks. A child, the *keeper*, has them, and does all the I/O. It decides nothing, so a new one can replace it: the agent then writes all its records again, and any file that has gone.
+
+| Choice | Other option | Why |
+|---|---|---|
+| A file for each part, and a log of checksummed lines | SQLite | One flipped bit costs one line or one part, where it can cost SQLite a whole table. Its writes are also out of a test's sight. Not timed. |
+| One record for a save, with its hold and its releases | Events | No order between two records can matter, and a replay is a dictionary. One commit carries all that have changed. |
+| A file's name ends in a random number | Only the content's name | A removal can never meet a later write of the same bytes, so parts need no ordering. Equal parts still share a file. |
+| The first commit writes the log anew | Appending to what was found | A torn tail, and a failed `fsync`, need no case of their own. |
+| `O_DIRECT` from the memory file | Buffered writes | `dd` of 1 GiB with `fsync` took 0.45 and 2.7 s buffered, and 0.48 and 0.50 s direct. It also keeps a second copy out of a container's memory. |
+| A copy's chunks are written as they are verified | Writing it when whole | The link and the disk overlap. The saver's own host writes meanwhile, and a last round, `Flush`, waits for it. |
+
+## Coming back
+
+A returning hold stays outside the table of holds until its parts are verified and its hosts have been asked. So expiry, repairs and moves need not know of it.
+
+- **It asks its spares too,** and not only the holders that it knew. A lone holder has no others, and a release that missed it reached only the spares. So a host records a release even of a value that it never had.
+- **Releases of durable saves last for good,** up to 250,000. An old backup can return at any time.
+- **Hosts that did not answer are asked until they do,** at most every 5 s, and only while the value lives. The cost follows a value's hosts, and not the fleet.
+- **An expiry is not recorded as a release.** A holder that was cut off from renewals expires a value that lives elsewhere, and its word would free that. So a holder that returns late keeps an expired value for the time that it had left.
+- **The folder has a clock** that runs only with its agent, and is written every 5 s while it holds values. Two holders of one renewal take the shorter time.
+
+## The default folder
+
+Its name has the machine, since homes are shared, and the address. It also has a digest of the secret: a fleet that is started anew on the same addresses, as a job or a benchmark is, would otherwise inherit the last one's drain and values. The cost is that a change of secret needs `--state-dir`.
+The first name gave one folder to two agents that listened on `0.0.0.0:7420` in separate network namespaces. The second refused durable copies, and a test of a stop then waited for ever. The name now has the namespace's address.
+
+A stopping agent still waits with a last copy, though that is on its disk. It cannot know whether the disk will come back.
+
+## How it is tested
+
+`test_power_cuts.py` records, before each write, sync, rename and removal of a real agent, what a loss of power would leave: once with only synced data, and once with a seeded, torn choice of the rest. A new folder reader starts on each, and must have every save and release that the client had heard of by then.
+Taking out any one of the six syncs makes it fail.
+`chaos/power_loss.py` is for real machines. With SIGKILL of three agents under load, three runs kept all 276 confirmed values, and brought back none of 258 released ones.
