@@ -33,6 +33,8 @@ Its name has the machine, since homes are shared, and the address. It also has a
 The first name gave one folder to two agents that listened on `0.0.0.0:7420` in separate network namespaces. The second refused durable copies, and a test of a stop then waited for ever. The name now has the namespace's address.
 
 A stopping agent still waits with a last copy, though that is on its disk. It cannot know whether the disk will come back.
+At first it also deleted a second copy for which it had found no place, as it had always dropped one from memory. A check that rebooted one of two hosts and lost the other then lost the value, with a sound disk. Such a copy now stays in the folder.
+The same check restarted agents on read-only disks. They could not take the lock, and so said that intact values had gone. They now serve them, and an agent that cannot read its folder says so, and not that it lacks a value.
 
 ## How it is tested
 

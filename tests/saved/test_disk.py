@@ -186,3 +186,11 @@ def test_a_hurried_stop_leaves_last_copies_on_disk(agents, tmp_path):
     assert agents.processes[hosts[0]].returncode == 0 and "stopping with 2 saved values in" in log.read_text()
     agents.start(*hosts)
     check_on(*hosts, saves)
+
+
+def test_a_stopping_agent_keeps_on_disk_a_copy_that_found_no_place(agents):
+    saves = save_two(hosts := agents.add(2))
+    agents.stop(hosts[0], signal.SIGTERM)
+    agents.stop(hosts[1])
+    agents.start(*hosts)
+    check_on(hosts[0], saves)

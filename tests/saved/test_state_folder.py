@@ -221,3 +221,19 @@ def test_a_local_fleets_folder_is_temporary_and_a_local_session_has_none(
 def test_durable_must_be_a_bool(local):
     with pytest.raises(TypeError, match="durable must be True or False"):
         local.save(local.put(1), durable="no")
+
+
+def test_a_read_only_folder_is_served_and_one_that_cannot_be_read_is_not_taken_for_empty(agents, tmp_path):
+    saves = save_two(hosts := agents.add(1, **faulty_disk(tmp_path)))
+    agents.kill(*hosts)
+    (tmp_path / "unreadable").touch()
+    (tmp_path / "read-only").touch()
+    agents.start(*hosts, **faulty_disk(tmp_path))
+    with pytest.raises(oarlock.Unavailable, match="Input/output error"):
+        saves[SMALL].renew().result(PATIENCE_S)
+    (tmp_path / "unreadable").unlink()
+    until(lambda: held(*hosts).values == 2, PATIENCE_S)
+    check_on(*hosts, saves)
+    with oarlock.Session(1, hosts=hosts) as session, pytest.raises(oarlock.Refused, match="Read-only"):
+        save(session, 2)
+    assert "Read-only" in held(*hosts).disk_problem

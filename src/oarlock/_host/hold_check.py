@@ -38,7 +38,7 @@ class Aim(enum.Enum):
     SPREAD = enum.auto()
     """Make every copy that is missing."""
     SETTLE = enum.auto()
-    """Try that, and then give up any copy that is not the last."""
+    """Try that, and then give up any copy that is not the last. One that is missed stays on disk."""
 
 
 class Check:
@@ -93,6 +93,8 @@ class Check:
             self.is_crowded = True
         else:
             hold.turn_s = math.inf
+        if hold.is_durable and self._needless().intersection(self._lacking()):
+            self._holds.left_on_disk[hold.terms.id] = hold
         self._holds.give_up(hold, self._needless())
         self.is_at_risk = not all(map(self._is_safe, self._here()))
 

@@ -1,6 +1,8 @@
 """On an agent's PYTHONPATH, this plays the disk under its state folder. DISK names a folder of the test's.
 
-While DISK/full exists, writes fail. If DISK/cuts exists, each write, sync, rename and removal adds two
+The files DISK/full, DISK/read-only and DISK/unreadable make it so, while they exist.
+
+If DISK/cuts exists, each write, sync, rename and removal adds two
 folders there, named for the time, with what a loss of power just before it might leave. One has only what has
 been synced. The other also has a seeded choice of the rest, with torn writes.
 """
@@ -54,6 +56,17 @@ def _note_sync(fd):
         _synced_names[status.st_ino] = _names(path)
 
 
+def _fail(name, marker, number, applies=lambda *_: True):
+    real = getattr(os, name)
+
+    def call(path, *arguments, **options):
+        if str(path).startswith(str(STATE)) and applies(*arguments) and (DISK / marker).exists():
+            raise OSError(number, os.strerror(number))
+        return real(path, *arguments, **options)
+
+    setattr(os, name, call)
+
+
 def _watch(name):
     real = getattr(os, name)
 
@@ -77,5 +90,8 @@ def _watch(name):
     setattr(os, name, call)
 
 
+_fail("listdir", "unreadable", errno.EIO)
+_fail("chmod", "read-only", errno.EROFS)
+_fail("open", "read-only", errno.EROFS, lambda flags, *_: flags & os.O_ACCMODE)
 for _name in ("pwrite", "posix_fallocate", "fsync", "fdatasync", "replace", "unlink"):
     _watch(_name)

@@ -194,7 +194,7 @@ class CatchUp:
 
     def _look(self, host: str, save: str) -> None:
         def hear(answer: Held | OarlockError) -> None:
-            if not isinstance(answer, Held):
+            if not isinstance(answer, Held) or answer.problem:
                 self._questions[host].append(save)
             elif each := self._returning.get(save):
                 each.hear(caller, answer)
@@ -203,7 +203,7 @@ class CatchUp:
             else:
                 for claim in answer.released:
                     self._holds.release(save, claim, time.monotonic())
-            self._go_on(host, isinstance(answer, Held))
+            self._go_on(host, isinstance(answer, Held) and not answer.problem)
 
         self._open[host] += 1
         caller = self._callers.ask(host, self._secret, Look(save), hear)

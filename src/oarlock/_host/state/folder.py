@@ -68,6 +68,7 @@ class Folder:
         self._failure = Reply("" if self.path else "it has none")
         self._is_wanted, self._retry_s, self._logged = False, _RETRY_S, ""
         self.is_open = self.is_listed = False
+        self._write_problem = ""
         self.on_open: _OnReply = bool
         self.on_list: _OnReply = bool
         """Both are called again for each new keeper."""
@@ -83,6 +84,16 @@ class Folder:
         if self.is_stalled:
             return self.explain(f"its disk has stalled for {STALL_S:g} s")
         return self._failure.problem and self.explain(self._failure.problem)
+
+    @property
+    def trouble(self) -> str:
+        """For people: the problem, or else why the latest write failed."""
+        return self.problem or (self._write_problem and self.explain(self._write_problem))
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether it could not be opened, and is known to have no saves."""
+        return self._failure.is_empty
 
     @property
     def is_idle(self) -> bool:
@@ -176,6 +187,7 @@ class Folder:
         connection.post(pack(request, number))
 
     def _written(self, on_reply: _OnReply, reply: Reply) -> None:
+        self._write_problem = reply.problem
         if reply.error == errno.ENOENT and self._keeper:
             self._lose(Reply("it was removed"))
         on_reply(reply)
@@ -207,6 +219,6 @@ class Folder:
         """Time is counted in ticks, so a pause of the whole host is no stall."""
         for lane in (self._logs, self._parts):
             lane.silent_s += PING_S * bool(lane.count)
-        if self._is_wanted and (problem := self.problem) != self._logged:
+        if self._is_wanted and (problem := self.trouble) != self._logged:
             self._logged = problem
             self.log(f"durable saves fail, since {problem}" if problem else "its state folder works again")

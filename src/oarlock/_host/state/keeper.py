@@ -81,6 +81,8 @@ class Reply(Struct):
     error: int = 0
     """The problem's `errno`, if it has one."""
     is_later_format: bool = False
+    is_empty: bool = False
+    """A folder that could not be opened is known to have no saves."""
     table: dict[str, bytes] = {}
     files: list[str] = []
     damaged_lines: int = 0
@@ -134,6 +136,8 @@ class _Keeper:
             reply = Reply(error.strerror or str(error), error.errno or 0)
         except Exception as error:  # Such as `MemoryError`. With no answer, the disk would pass for stalled.
             reply = Reply(repr(error))
+        if reply.problem and isinstance(request, Open):
+            reply.is_empty = not os.path.exists(f"{self._path}/{HOLDS}") and reply.error != errno.EIO
         for fd in fds:
             os.close(fd)
         with self._sending, contextlib.suppress(ChannelError):
@@ -170,11 +174,14 @@ class _Keeper:
             raise OSError(
                 errno.ENOTEMPTY, "it has other files: give the agent a folder of its own with --state-dir"
             )
-        os.chmod(self._path, 0o700)
-        lock, overdue_s = (
-            os.open(f"{self._path}/lock", os.O_RDWR | os.O_CREAT, 0o600),
-            time.monotonic() + _LOCK_S,
-        )
+        try:
+            os.chmod(self._path, 0o700)
+            lock = os.open(f"{self._path}/lock", os.O_RDWR | os.O_CREAT, 0o600)
+        except OSError:  # A disk that has had errors is often read-only.
+            if "lock" not in names:
+                raise
+            lock = os.open(f"{self._path}/lock", os.O_RDONLY)
+        overdue_s = time.monotonic() + _LOCK_S
         while True:
             with contextlib.suppress(BlockingIOError):
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -112,6 +112,11 @@ class Shelf:
                 self._holds.unwritten[hold.terms.id] = None  # Another save may have written the file.
             self.parts.fill(self.parts.file(hold.terms.id, name, entry.size_bytes), entry, chunks)
 
+    @property
+    def doubt(self) -> str:
+        """Why it cannot say what the folder has, if that may have anything."""
+        return "" if self.is_read or self.folder.is_empty else self.folder.problem
+
     def recorded(self, save: str) -> tuple[str, ...]:
         return self._recorded.get(save) or ()
 
@@ -157,8 +162,9 @@ class Shelf:
             _end([waiters], problem)
 
     def _record(self, save: str) -> Record:
-        hold = self._holds.by_id.get(save)
-        self.parts.keep_only(save, hold.parts if hold else ())
+        hold = self._holds.by_id.get(save) or self._holds.left_on_disk.get(save)
+        if not (hold and hold.claims and save in self._holds.left_on_disk):
+            self.parts.keep_only(save, hold.parts if hold else ())
         kept = kept_of(hold, self.parts.by_save.get(save, {}), self._clock_offset_s) if hold else None
         return Record(kept, self._holds.lasting_releases.get(save, ()))
 
@@ -220,7 +226,8 @@ class Shelf:
         if problem := self.folder.problem:
             for waiters in (self._for_parts, self._for_log, self._in_commit or {}):
                 _end([waiters.pop(save) for save in [*waiters]], problem)
-            for save in self.parts.by_save.keys() - self._holds.by_id.keys() - self.returning:
+            needed = self._holds.by_id.keys() | self._holds.left_on_disk.keys() | self.returning
+            for save in self.parts.by_save.keys() - needed:
                 self.parts.keep_only(save, ())  # Its chunks that wait to be written hold their memory.
             if not self.folder.is_listed:
                 self._holds.unwritten.clear()  # The next keeper gets everything.
