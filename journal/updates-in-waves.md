@@ -45,7 +45,7 @@ that fills its hosts, and always has requests open, with no way to be updated.
 Such an update is the same rollout, except that it does not wait for blocks. On each session it keeps new steps out, waits for the open ones, and then opens the block that `exclusive` uses. Ordering the steps only as they are issued
 would not do, since a step reads `state.weights` on the controller, and may do so twice.
 
-- **Calls outside any step are kept out too,** as are threads of `fn`'s that lack its context. Letting in threads that never had a `use` block would let in an engine that batches requests.
+- **Calls outside any step are kept out too,** as are threads of `fn`'s that lack its context. A pool's jobs are lent it: without that, a function that worked between requests stopped its replica for `patience_s`. Letting in threads that never had a `use` block would let in an engine that batches requests.
 - **If `fn` fails, the block stays open until the session has ended,** so no step runs on half of it.
 - **Open blocks on the first replica see the new weights while the others still serve the old.** To prevent that, every replica would have to stop at once. A record of the version would have to be made inside that block.
 

@@ -116,6 +116,13 @@ def test_no_step_runs_on_half_of_an_update_that_fails():
             assert model.step() == 0
 
 
+def test_an_update_may_give_its_work_to_a_pool():
+    with ThreadPoolExecutor(1) as pool, replicated(1, Layers) as supervisor:
+        pool.submit(int).result()
+        supervisor.update(lambda model: pool.submit(model.load, 1).result(60), between="steps")
+        assert pool.submit(lambda: serving(supervisor).step()).result() == 1
+
+
 def test_an_update_that_is_cancelled_while_it_waits_lets_steps_go_on():
     def long_step():
         with supervisor.use() as model:

@@ -7,7 +7,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextvars import Context
+from contextvars import Context, ContextVar, copy_context
 from typing import Any
 
 _HOOKS = "call_soon", "create_future", "create_task"
@@ -139,6 +139,10 @@ class Job(Future[Any]):
         return None if self._is_read else self._exception
 
 
+lends_context: ContextVar[Callable[[], bool]] = ContextVar("oarlock_lends_context", default=bool)
+"""While it returns true, the caller's jobs run in copies of its context."""
+
+
 @functools.cache
 def around_jobs(adopters: Callable[[], list[Callable[[Job], object]]]) -> None:
     """From now on those get each job of a `ThreadPoolExecutor`, unless a loop's future stands for it."""
@@ -150,6 +154,8 @@ def around_jobs(adopters: Callable[[], list[Callable[[Job], object]]]) -> None:
 
     @functools.wraps(real)
     def submit(pool: ThreadPoolExecutor, /, *arguments: Any, **options: Any) -> Any:
+        if arguments and lends_context.get()():
+            arguments = copy_context().run, *arguments
         job = real(pool, *arguments, **options)
         for adopt in adopters() if type(job) is Future else ():
             if not _callers_module().startswith("asyncio."):

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from contextvars import ContextVar, copy_context
 from typing import Any
 
+from oarlock._compat.task_watch import lends_context
 from oarlock._controller.commands.batch import Batch
 from oarlock._controller.commands.exclusive_and_busy import Block, Change
 from oarlock._controller.session import Session
@@ -68,6 +69,7 @@ def _keep_requests_out(run: Run, session: Session, block: Block) -> bool:
     streams, check = session._streams, session._generation.check
     steps, passes, overdue = streams.steps, streams.steps.passes, time.monotonic() + _GAP_S
     steps.keep_out(lambda: block.is_open() and (run.has_begun or not run.is_closed) and not session.ending)
+    lends_context.set(block.is_open)  # Or the jobs that `fn` gives a pool would be kept out too.
     if not _await_earlier_commands(run, session, steps.batches.copy()):
         return False
     while not (steps.is_clear() and streams.exclusive.enter(block, time.monotonic() + _LOOK_S, check)):
