@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 import oarlock
 from tests.fleet.test_replicas import models, replicated
@@ -164,3 +165,42 @@ def test_bad_options_are_refused_before_anything_starts(options, error):
         with pytest.raises(error, match=next(iter(options))):
             supervisor.update(load(1), **options)
         assert not supervisor._scheduler.thread
+
+
+def test_a_shared_pools_job_belongs_to_whoever_submitted_it(tmp_path):
+    def load_on_the_pool(model, name):
+        return pool.submit(model.session.load_checkpoint, tmp_path / name).result()
+
+    def prepare(model, saved):
+        loaded = load_on_the_pool(model, "latest"), pool.submit(model.session.restore, saved).result()
+        return held(loaded)
+
+    def save():
+        with supervisor.use() as model:
+            return model.session.save(stage(model, 3)).result()
+
+    def fn(model, prepared):
+        model.loaded, model.weights = prepared
+
+    for value, name in enumerate(["first", "second"]):
+        save_file({"w": np.full(50_000, value)}, tmp_path / f"{name}.safetensors")
+    (tmp_path / "latest").mkdir()
+    (link := tmp_path / "latest/model.safetensors").symlink_to(tmp_path / "first.safetensors")
+    held = Held(lambda loaded: loaded)
+    with (
+        ThreadPoolExecutor(1) as pool,
+        ThreadPoolExecutor(1) as other,
+        replicated(1, on_failure=id) as supervisor,
+    ):
+        updating = other.submit(supervisor.update, fn, saved := pool.submit(save).result(), prepare=prepare)
+        assert held.reached.wait(60)
+        with supervisor.use() as model:
+            assert load_on_the_pool(model, "second.safetensors").get()["w"][0] == 1
+        held.go.set()
+        updating.result()
+        saved.release().result()
+        link.unlink()
+        link.symlink_to(tmp_path / "second.safetensors")
+        model.kill()
+        with supervisor.use() as model:
+            assert (model.loaded.get()["w"][0], model.answer()) == (0, 3)

@@ -507,7 +507,8 @@ def test_a_load_on_a_thread_of_prepare_is_pinned_and_a_requests_is_not(current):
             weights = pool.submit(model.session.load_checkpoint, current).result()
             if not seen:
                 point(current, "v2")
-                seen.append(pool.submit(load_in_a_request).result())
+                (request := threading.Thread(target=lambda: seen.append(load_in_a_request()))).start()
+                request.join()
         return weights
 
     def load_in_a_request():

@@ -7,7 +7,7 @@ import sys
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextvars import Context, ContextVar, copy_context
+from contextvars import Context
 from typing import Any
 
 _HOOKS = "call_soon", "create_future", "create_task"
@@ -139,8 +139,8 @@ class Job(Future[Any]):
         return None if self._is_read else self._exception
 
 
-lends_context: ContextVar[Callable[[], bool]] = ContextVar("oarlock_lends_context", default=bool)
-"""While it returns true, the caller's jobs run in copies of its context."""
+job_wrappers: list[Callable[[Callable[..., Any]], Callable[..., Any]]] = []
+"""After `around_jobs`, each is given every job's function, by the thread that submits it."""
 
 
 @functools.cache
@@ -154,8 +154,8 @@ def around_jobs(adopters: Callable[[], list[Callable[[Job], object]]]) -> None:
 
     @functools.wraps(real)
     def submit(pool: ThreadPoolExecutor, /, *arguments: Any, **options: Any) -> Any:
-        if arguments and lends_context.get()():
-            arguments = copy_context().run, *arguments
+        for wrap in job_wrappers if arguments else ():
+            arguments = wrap(arguments[0]), *arguments[1:]
         job = real(pool, *arguments, **options)
         for adopt in adopters() if type(job) is Future else ():
             if not _callers_module().startswith("asyncio."):

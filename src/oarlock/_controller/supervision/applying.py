@@ -6,16 +6,17 @@ import asyncio
 import inspect
 import time
 from collections.abc import Collection
+from contextlib import nullcontext
 from contextvars import ContextVar, copy_context
 from typing import Any
 
-from oarlock._compat.task_watch import lends_context
 from oarlock._controller.commands.batch import Batch
 from oarlock._controller.commands.exclusive_and_busy import Block, Change
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import has_been_inside
 from oarlock._controller.supervision.kept_updates import Update, copied
 from oarlock._controller.supervision.own_requests import as_request, call_and_wait, refuse_unrun
+from oarlock._controller.supervision.pool_jobs import lending_context, works_for_a_request
 from oarlock._controller.supervision.replica import Pinned, Replica
 from oarlock._controller.supervision.runs import Run
 from oarlock._health.mismatch import BROKEN_CHANGE
@@ -56,8 +57,13 @@ def carry_out(run: Run, update: Update, replica: Replica[Any]) -> None:
     try:
         is_ready = not update.is_between_steps or _keep_requests_out(run, session, block)
         if is_ready and _await_earlier_commands(run, session) and run.try_to("begin"):
-            with replica.pinned(session._generation, update):
-                _apply(update, session, replica.value, args)
+            # Between steps, only callers with its context can work for it.
+            is_beside = update.is_between_steps
+            with (
+                lending_context() if is_beside else nullcontext(),
+                replica.pinned(session._generation, update, is_anothers=lambda: is_beside),
+            ):
+                _apply(update, session, replica.value, args, is_beside)
             run.try_to("succeed")
     finally:
         if run.has_succeeded or not run.has_begun:  # Otherwise they stay out until the session has ended.
@@ -69,7 +75,6 @@ def _keep_requests_out(run: Run, session: Session, block: Block) -> bool:
     streams, check = session._streams, session._generation.check
     steps, passes, overdue = streams.steps, streams.steps.passes, time.monotonic() + _GAP_S
     steps.keep_out(lambda: block.is_open() and (run.has_begun or not run.is_closed) and not session.ending)
-    lends_context.set(block.is_open)  # Or the jobs that `fn` gives a pool would be kept out too.
     if not _await_earlier_commands(run, session, steps.batches.copy()):
         return False
     while not (steps.is_clear() and streams.exclusive.enter(block, time.monotonic() + _LOOK_S, check)):
@@ -85,22 +90,26 @@ def _prepare(update: Update, session: Session, value: object, pinned: Pinned) ->
     """Returns the arguments for `fn`."""
 
     def claim(_: object) -> Any:
-        """A thread that has never had a block may be working for `prepare`."""
-        return update.claim if applying.get() is update or not has_been_inside() else None
+        return update.claim if applying.get() is update or not works_for_a_request() else None
 
     assert update.preparation
     saves = session._streams.pusher.saves
     applying.set(update)
     saves.callers_claim = claim
     try:
-        with pinned(session._generation, update.preparation, is_anothers=has_been_inside):
+        with (
+            lending_context(),
+            pinned(session._generation, update.preparation, is_anothers=works_for_a_request),
+        ):
             return (call_and_wait(update.preparation.fn, session, value, *copied(update.args)),)
     finally:
         if saves.callers_claim is claim:  # The next update may have begun, if this one was given up.
             saves.callers_claim = lambda _: None
 
 
-def _apply(update: Update, session: Session, value: object, args: tuple[object, ...]) -> None:
+def _apply(
+    update: Update, session: Session, value: object, args: tuple[object, ...], is_beside: bool = False
+) -> None:
     """Blocks until the update's commands have finished. Raises if `fn`, or any command or task, fails."""
     streams, results = session._streams, session._generation.results
     earlier = dict(enumerate(each.number for each in streams.sequencers()))
@@ -128,7 +137,8 @@ def _apply(update: Update, session: Session, value: object, args: tuple[object, 
 
     # These stay if this raises, since the session is then ended.
     failures.is_anothers, change = is_anothers, Change(exclusive.make_one_change, covers_all=True)
-    exclusive.is_refused, saves.callers_claim = False, lambda _: update.claim
+    exclusive.is_refused = False
+    saves.callers_claim = lambda _: None if is_beside and applying.get() is not update else update.claim
     copy_context().run(call)
     exclusive.is_refused, saves.callers_claim = True, lambda _: None
     streams.fetches.drain(streams.sequencers())
