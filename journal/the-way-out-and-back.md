@@ -84,6 +84,29 @@ The sums of a 256 KiB step took 40.8 ms against 46.7 on 2 × 2 cores, and 23.7 a
 
 A call in a `step` block was copied once more on each worker, to take its wrapping off. It is now placed so that the rest is aligned: 110 µs in place of 235 for 780 KiB, and 420 in place of 670 for 4 MiB, on the shared Zen 4.
 
+**A lone command waits for its fetch** if the last one's came within 300 µs, so that they share a write. Taking turns in one session on a crowded Zen 4, a lone round trip took the same time, and 623 µs of the
+controller's CPU in place of 660. A wrong guess holds one command for a batch's time.
+
+## What it cost elsewhere
+
+Only a crowded Zen 4 was free for this, with 4 workers. These are the quickest of four runs, in µs, before the changes and after the native answer.
+
+| | One host | Two, with TLS |
+|---|---|---|
+| A round trip | 57, 40 | 167, 169 |
+| 20,000 sends | 81,800, 77,900 | 46,300, 48,600 |
+| 3,000 sends with a keyword | 41,000, 27,300 | 22,700, 17,300 |
+| A call with 780 KiB | 382, 311 | 1,436, 1,191 |
+| A fetch of 64 MiB | 19,700, 18,800 | 39,100, 53,500 |
+
+The last ranged from 37 to 290 ms for old and new alike, and each process's CPU time for it did not differ. It needs a quiet run. An idle session uses the same CPU time as before.
+
+## What is left
+
+The way is still over its aims. For 8 KiB, the largest parts are the Python of `fetch()` before its write, the spread of the workers' starts, and the two threads that a callback needs.
+For 256 KiB they are the passes over cold memory: the frame, TLS's buffers and the kernel's new pages, for each host in turn. The table of single changes came before workers kept their cores between steps,
+and had the page faults described below, so the second writer deserves another run. The worker's fetch is still eleven Python calls, worth about 20 µs.
+
 ## What misled us
 
 - **The ring's first lap.** Each worker takes five page faults for a 256 KiB command, 100 µs in all, until 16 MiB have passed. That was most of each 4 s run above, and is a tenth of a run of 30 s. `hops.py` now goes round once first.
