@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import resource
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -204,3 +205,34 @@ def test_a_shared_pools_job_belongs_to_whoever_submitted_it(tmp_path):
         model.kill()
         with supervisor.use() as model:
             assert (model.loaded.get()["w"][0], model.answer()) == (0, 3)
+
+
+def run_out_on_rank_1():
+    if oarlock.rank() == 1:
+        raise MemoryError
+    time.sleep(0.05)
+
+
+class Unloadable:
+    def __reduce__(self):
+        return run_out_on_rank_1, ()
+
+
+async def run_out_in_a_task(model):
+    return await model.session.aio.call(run_out_on_rank_1)
+
+
+@pytest.mark.parametrize("depth", [None, 2])
+def test_a_preparation_that_fails_on_one_rank_ends_no_session_with_streams_and_refuses_no_request(depth):
+    def set_up(session):
+        session.stream()
+        return Model(session)
+
+    ways = [lambda m: m.session.call(run_out_on_rank_1), lambda m: m.session.put(Unloadable())]
+    ways += [run_out_in_a_task, lambda m: m.session.on(1).call(run_out_on_rank_1).get()]
+    with replicated(1, set_up, 2, depth=depth) as supervisor, traffic(supervisor):
+        first = serving(supervisor)
+        for prepare in ways:
+            with pytest.raises(oarlock.CommandError, match="MemoryError"):
+                supervisor.update(adopt, prepare=prepare)
+        assert serving(supervisor) is first and ask(supervisor) == 0

@@ -15,7 +15,12 @@ from oarlock._controller.commands.exclusive_and_busy import Block, Change
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import has_been_inside
 from oarlock._controller.supervision.kept_updates import Update, copied
-from oarlock._controller.supervision.own_requests import as_request, call_and_wait, refuse_unrun
+from oarlock._controller.supervision.own_requests import (
+    as_request,
+    call_and_wait,
+    changing_nothing,
+    refuse_unrun,
+)
 from oarlock._controller.supervision.pool_jobs import lending_context, works_for_a_request
 from oarlock._controller.supervision.replica import Pinned, Replica
 from oarlock._controller.supervision.runs import Run
@@ -99,6 +104,7 @@ def _prepare(update: Update, session: Session, value: object, pinned: Pinned) ->
     try:
         with (
             lending_context(),
+            changing_nothing(),
             pinned(session._generation, update.preparation, is_anothers=works_for_a_request),
         ):
             return (call_and_wait(update.preparation.fn, session, value, *copied(update.args)),)

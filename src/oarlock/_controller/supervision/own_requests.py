@@ -5,15 +5,19 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import inspect
+import itertools
 from collections.abc import Callable, Iterator
 from typing import Any, cast
 
 from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.sequencer import step_of_entry
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.blocks import Gate, note_inside
 from oarlock._controller.supervision.replica import Replica
+from oarlock._protocol.commands import CHANGES_NOTHING
 from oarlock.errors import CommandError
 
+_numbers = itertools.count(1)
 _DEPTH = 6
 """How far into a result its refs are looked for."""
 
@@ -27,6 +31,16 @@ def as_request(replica: Replica[Any], gate: Gate) -> Iterator[None]:
         yield
     finally:
         gate.end(None)
+
+
+@contextlib.contextmanager
+def changing_nothing() -> Iterator[None]:
+    """A call of the caller's that fails on only some workers then ends nothing, and refuses no request."""
+    token = step_of_entry.set(CHANGES_NOTHING | next(_numbers))
+    try:
+        yield
+    finally:
+        step_of_entry.reset(token)
 
 
 def call_and_wait(fn: Callable[..., object], session: Session, state: object, *args: object) -> object:
@@ -43,6 +57,12 @@ def call_and_wait(fn: Callable[..., object], session: Session, state: object, *a
     returned = fn(state, *args)
     returned = asyncio.run(finish(returned)) if inspect.isawaitable(returned) else returned
     refuse_unrun(returned)
+    with changing_nothing():
+        _await_refs(returned, session, state)
+    return returned
+
+
+def _await_refs(returned: object, session: Session, state: object) -> None:
     by_holders: dict[tuple[int, ...], list[Ref]] = {}
     for ref in _refs_in(returned, {id(state), id(session)}, _DEPTH):
         if cast(Any, ref.queue).streams is session._streams:
@@ -59,7 +79,6 @@ def call_and_wait(fn: Callable[..., object], session: Session, state: object, *a
                     holders.call(_ignore, ref).get()
     if errors:
         raise errors[0]
-    return returned
 
 
 def _ignore(*_: object) -> None:
