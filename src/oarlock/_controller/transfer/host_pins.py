@@ -25,7 +25,7 @@ from oarlock._protocol.shard_cache import ROUTE, Pin
 from oarlock.errors import OarlockError
 
 _REDIAL_S, _MOST_DIALS = 1.0, 8
-"""The pause doubles. A host that is given up is dialled again when a session next loads there."""
+"""The pause doubles. A host that is given up gets its pins anew when a session next loads there."""
 
 
 class Agent(NamedTuple):
@@ -94,6 +94,9 @@ class HostPins:
             del self._lines[agent]
             if count < _MOST_DIALS:
                 loop.after(_REDIAL_S * 2**count, partial(self._dial, agent, count))
+            else:
+                for each in self._by_owner.values():
+                    each.pop(agent, None)
 
         if agent not in self._lines and self._names_on(agent):
             loop, self._lines[agent] = holds_client().loop, None
