@@ -128,6 +128,10 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Splits of quantized layers](splits-of-quantized-layers.md) | A table of formats checks each split of a weight and its scales against their logical shape. |
 | [Refusing short gaps and fused convolutions](short-gaps-and-convolutions.md) | Zeros that fill whole blocks of a file are damage, and only experts have a free leading axis. |
 | [Pinned checkpoints](pinned-checkpoints.md) | The names of the first session's shards decide what later ones may load. |
+| [Pins that do not hash](pins-that-do-not-hash.md) | A later session repeats the first one's plan, and hosts keep its shards. |
+| [Sessions that load at once](sessions-that-load-at-once.md) | Their hosts form one line, and replicas are sources for restores. |
+| [Hashing a first load](hashing-a-first-load.md) | Workers that prove that they have the same files hash them. Otherwise sending overlaps hashing. |
+| [Steps beside a push into new memory](steps-beside-new-memory.md) | Many pushes took every core, and the call for huge pages locked the worker's address space. |
 | [Pinned arrays](pinned-arrays.md) | Three rules were tried, and one was built and taken out: each costs right programs their recovery. |
 
 ### Saved values

@@ -48,7 +48,7 @@ Moving the adoption alone would have left the second bug. Rolling back after a s
 
 ## Costs and limits
 
-- A service whose pinned files were rewritten cannot recover until somebody restores them or calls `replace()`, even if its hosts still keep the shards, and even if an update would replace those weights. Asking hosts for the pinned names would mend the first, and save the hashing. It needs each chunk's digest in the pin as well, and is not built.
+- A service whose pinned files were rewritten cannot recover until somebody restores them or calls `replace()`, even if its hosts still keep the shards, and even if an update would replace those weights. Asking hosts for the pinned names would mend the first, and save the hashing. It needs each chunk's digest in the pin as well, and [was built later](pins-that-do-not-hash.md).
 - A trainer that resumed from its newest checkpoint in `set_up` must now do that in a `use()` block.
 - What the program reads itself, and pushes with `put`, is not pinned: it may be meant to differ, as a seed does. Nor is a load that a thread begins after the function has returned, which is like a request's.
 
