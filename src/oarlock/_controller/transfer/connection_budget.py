@@ -101,7 +101,7 @@ class ConnectionPool:
         _idle[connection] = self, rank
         if self._generation.cause:  # After it was added, so that either this or `close` sees it.
             self.close()
-        _close(list(_idle)[:-_IDLE])
+        _close(list(_idle)[: -(_IDLE * _shared() // _SHARED)])
 
     def close(self) -> None:
         """The generation must have ended, so that no more connections are kept."""

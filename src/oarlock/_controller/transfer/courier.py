@@ -170,6 +170,8 @@ class Courier:
             threads, longest = min(threads, cores), _NEAR_RUN_CHUNKS
         if any(send.targets[0].value.is_lazy for send in sends):
             threads, longest = min(threads, self._copying_senders), 1  # Each holds a copy of its run.
+        if (first := sends[0].targets[0].value).pushes > 1:
+            threads = min(threads, 2 * self._senders(first))
         longest = min(longest, -(-chunks // threads))
         jobs, core_sets = [], self._core_sets(threads) if chunks >= threads * _CONFINED_CHUNKS else []
         for targets, wanted in sends:
@@ -180,7 +182,7 @@ class Courier:
         # Across values first, so that the threads at work lead to different workers.
         in_turn: Iterable[Job | None] = itertools.chain(*itertools.zip_longest(*jobs))
         depth = min(len(sends), _SHORT_DEPTH) if threads == 1 else 1
-        return Batch(filter(None, in_turn), threads, depth, partial(self._senders, sends[0].targets[0].value))
+        return Batch(filter(None, in_turn), threads, depth, partial(self._senders, first))
 
     def early_batch(self, targets: list[Target], may_send: Callable[[Target, int], bool]) -> Batch:
         """Sends chunks in the order in which they are hashed, for as long as `may_send` says."""

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import os
 from collections.abc import Collection, Hashable
+from typing import Any
 from weakref import WeakValueDictionary
 
 _STEPS = (-1, 1, -4, 4)
@@ -21,7 +22,7 @@ class _Crowd:
         self.fillers: dict[str, Member] = {}
         self.line: dict[str, Member] = {}
         self.takers: dict[int, Member] = {}
-        self.trials: dict[None, Member] = {}
+        self.scouts: dict[None, Member] = {}
 
 
 _crowds = WeakValueDictionary[Hashable, _Crowd]()
@@ -36,6 +37,8 @@ class Member:
         """It has found the others too slow, and takes every chunk itself."""
         self.own_rate = 0.0
         """At which the controller has sent it chunks in a trial."""
+        self.found: list[Any] | None = None
+        """The holders that its latest search gave."""
         self._missing: dict[str, Collection[int]] = {}
         crowd = _crowds.get(key := (os.getpid(), key))
         if not crowd or all(each.is_over for each in crowd.members):
@@ -52,11 +55,11 @@ class Member:
     def _has_failed(self) -> bool:
         return self.is_over and any([*self._missing.values()])
 
-    def tester(self) -> Member:
-        """The one whose trial of the link serves all. Many at once would only slow each other."""
-        if self._crowd.trials.setdefault(None, self).is_over:
-            self._crowd.trials[None] = self
-        return self._crowd.trials[None]
+    def scout(self) -> Member:
+        """The one whose search, and trial of the link, serve all. Each takes dials, and the GIL."""
+        if self._crowd.scouts.setdefault(None, self).is_over:
+            self._crowd.scouts[None] = self
+        return self._crowd.scouts[None]
 
     def fills(self, host: str, missing: Collection[int]) -> bool:
         """Whether it is this member that fetches the shard for that host. `missing` shrinks as it does."""

@@ -31,7 +31,7 @@ class Batch(NamedTuple):
     """Asked before each job, and at least 1. Threads beyond it rest, and leave the jobs to the others."""
 
 
-_REPORT_S, _REST_S = 0.1, 0.02
+_REPORT_S = _REST_S = 0.1
 _SEARCHERS = 32
 
 

@@ -284,7 +284,11 @@ class _Push:
         setbacks, patient_until_s = 0, time.monotonic() + _BUSY_PATIENCE_S + size_bytes / _SLOW_LINK_BYTES_S
         while setbacks < _SETBACKS and (left := [v for v in spread if any(t.missing for t in firsts[v])]):
             plan, patient = Round(is_seeding=True), time.monotonic() < patient_until_s
-            found = self._search([value for value in left if value.shard.lasts])
+            lasting = [value for value in left if value.shard.lasts]
+            found = (None if setbacks else self._scouted(lasting)) or self._search(lasting)
+            for value in lasting:
+                if value.member:
+                    value.member.found = found.get(value.shard.name, [])
             for value in left:
                 plan.add(firsts[value], found.get(value.shard.name, ()), patient)
             for target in plan.reads:
@@ -302,6 +306,20 @@ class _Push:
             else:
                 setbacks += bool(unfinished) or not (plan.sends or plan.reads)
         self._carry_out(Round.direct(itertools.chain(*firsts.values())))
+
+    def _scouted(self, values: list[Value]) -> dict[str, list[Holder]]:
+        """What other pushes have found of all the values, or else nothing. Busy holders are asked anew."""
+        scouts = {value.shard.name: value.member.scout() for value in values if value.member}
+        if len(scouts) < len(values) or any(value.member in scouts.values() for value in values):
+            return {}
+        overdue_s = time.monotonic() + _FILLER_PATIENCE_S
+        while any(scout.found is None for scout in scouts.values()):
+            if time.monotonic() > overdue_s or any(scout.is_over for scout in scouts.values()):
+                return {}
+            self._jobs.check()
+            time.sleep(SLICE_S)
+        found = {name: [*(scout.found or ())] for name, scout in scouts.items()}
+        return {} if any(each.busy for each in itertools.chain(*found.values())) else found
 
     def _search(self, values: list[Value]) -> dict[str, list[Holder]]:
         size_bytes = sum(value.shard.size_bytes for value in values)
@@ -369,8 +387,8 @@ class _Push:
     def _time_sending(self, targets: list[Target], chunks: set[int]) -> float:
         """Sends a few of the chunks, and returns how many that makes in a second."""
         few, member = set(sorted(chunks)[:_TRIAL_CHUNKS]), targets[0].value.member
-        if member and (tester := member.tester()) is not member:
-            return tester.own_rate
+        if member and (scout := member.scout()) is not member:
+            return scout.own_rate
         if not all(self._can_send(targets[0].value, chunk) for chunk in few):
             return 0
         began = time.monotonic()
