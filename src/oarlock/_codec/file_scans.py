@@ -43,21 +43,21 @@ def scans_for_zeros(path: str, start: int, stop: int) -> list[Scan]:
 
 def _zeroed_blocks(fd: int, start: int, stop: int, check: Callable[[], object]) -> Iterator[tuple[int, int]]:
     """Runs of the file's own blocks, between two that have no word of zeros, as a sparse matrix's would."""
+    room = np.empty(_STEP_BYTES + BLOCK_BYTES, np.uint8)
     for at in range(start, stop, _STEP_BYTES):
         check()
-        blocks = _read_blocks(fd, at, _STEP_BYTES + BLOCK_BYTES)
+        blocks = _read_blocks(fd, at, room)
         for index in np.flatnonzero((blocks[:-1, -1] != 0) & (blocks[1:, 0] == 0)).tolist():
             if not blocks[index + 1].any() and blocks[index].all():
                 first = at + (index + 1) * BLOCK_BYTES
                 end = end_of_zeros(fd, first) // BLOCK_BYTES * BLOCK_BYTES
-                if _read_blocks(fd, end, BLOCK_BYTES).all():
+                if _read_blocks(fd, end, np.empty(BLOCK_BYTES, np.uint8)).all():
                     yield first, end
 
 
-def _read_blocks(fd: int, at: int, size_bytes: int) -> np.ndarray:
-    data = memoryview(os.pread(fd, size_bytes, at))
-    words = np.frombuffer(data[: len(data) - len(data) % BLOCK_BYTES], np.uint64)
-    return words.reshape(-1, BLOCK_BYTES // WORD_BYTES)
+def _read_blocks(fd: int, at: int, room: np.ndarray) -> np.ndarray:
+    count = os.preadv(fd, [room.data], at)
+    return room[: count - count % BLOCK_BYTES].view(np.uint64).reshape(-1, BLOCK_BYTES // WORD_BYTES)
 
 
 def end_of_zeros(fd: int, at: int) -> int:

@@ -19,7 +19,7 @@ from oarlock._codec.values import Serialized
 from oarlock._controller.transfer.checkpoint_damage import DamageCheck
 from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of, name_of
 
-_FEW_PIECES = 64
+_FEW_PIECES, _LAZY_RUN_CHUNKS = 64, 8
 LARGE_LOAD_BYTES = 64 << 20
 """A smaller checkpoint is checked and hashed before any of it is sent."""
 
@@ -93,24 +93,25 @@ class CheckpointShare(Serialized):
 def digests_of(values: Sequence[Serialized], digests: list[list[bytes]], run: Run, read: Read) -> None:
     """Fills in those that are empty, of each chunk of each value. Raises what reading them does."""
 
-    def hash_run(first: int, at: int, chunks: Iterable[list[Any]]) -> None:
-        # Hashing each of many small arrays would hand the GIL over for each.
-        made = [digest_of(p if len(p) <= _FEW_PIECES else [b"".join(p)]) for p in chunks]
-        digests[at][first : first + len(made)] = made
+    def hash_run(at: int, chunks: Iterable[tuple[int, list[Any]]]) -> None:
+        for index, pieces in chunks:
+            # Hashing each of many small arrays would hand the GIL over for each.
+            digests[at][index] = digest_of(pieces if len(pieces) <= _FEW_PIECES else [b"".join(pieces)])
 
-    runs = [(i, at, chunks) for at, v in enumerate(values) for i, chunks in _runs(v) if not digests[at][i]]
+    runs = [(first, at, chunks) for at, v in enumerate(values) for first, chunks in _runs(v, digests[at])]
     # Across values first: slices of one checkpoint then read the same part of its files at the same time.
-    run([partial(read, values[at], partial(hash_run, i, at, chunks)) for i, at, chunks in sorted(runs)])
+    run([partial(read, values[at], partial(hash_run, at, chunks)) for _, at, chunks in sorted(runs)])
 
 
-def _runs(value: Serialized) -> Iterator[tuple[int, Iterable[list[Any]]]]:
-    """Each run's first chunk, and the pieces of its chunks.
+def _runs(value: Serialized, known: list[bytes]) -> Iterator[tuple[int, Iterable[tuple[int, list[Any]]]]]:
+    """Each run's first chunk, and the index and pieces of each of its chunks.
 
     They are cut in advance, since threads that run Python between hashes queue for the GIL. But a lazy
     value's pieces are copies, which should stay in the cache.
     """
-    count = chunk_count(value.size_bytes)
-    step = 1 if value.lazy else math.isqrt(count) or 1
-    for first in range(0, count, step):
-        chunks = (value.pieces(*chunk_bounds(value.size_bytes, i)) for i in range(first, count)[:step])
-        yield first, chunks if value.lazy else list(chunks)
+    wanted = [index for index, digest in enumerate(known) if not digest]
+    step = math.isqrt(len(wanted)) or 1
+    step = min(step, _LAZY_RUN_CHUNKS) if value.lazy else step
+    for run in (wanted[at : at + step] for at in range(0, len(wanted), step)):
+        chunks = ((index, value.pieces(*chunk_bounds(value.size_bytes, index))) for index in run)
+        yield run[0], chunks if value.lazy else list(chunks)
