@@ -12,6 +12,9 @@ from oarlock._host.processes import fork_helper
 from oarlock._os.pages import Pages
 from oarlock._protocol.shard_cache import CHUNK_INDEX, chunk_bounds
 
+_RUN_CHUNKS = 8
+"""They share one such wait."""
+
 
 def start_enlarger(_name: str, fd: int, asker: int) -> None:
     """It answers each chunk's index with a byte, until the worker hangs up. Raises `OSError`."""
@@ -20,8 +23,11 @@ def start_enlarger(_name: str, fd: int, asker: int) -> None:
         pages = Pages(os.fstat(fd).st_size)
         pages.share(fd)
         os.set_blocking(asker, True)
+        done = set[int]()
         while request := os.read(asker, CHUNK_INDEX.size):
-            pages.enlarge(*chunk_bounds(pages.size_bytes, *CHUNK_INDEX.unpack(request)))
+            if (run := CHUNK_INDEX.unpack(request)[0] // _RUN_CHUNKS) not in done:
+                pages.enlarge(*chunk_bounds(pages.size_bytes, run * _RUN_CHUNKS, _RUN_CHUNKS))
+                done.add(run)
             os.write(asker, b".")
 
     fork_helper("oarlock-pages", [fd, asker], serve).close()

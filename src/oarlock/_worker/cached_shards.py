@@ -28,7 +28,7 @@ from oarlock.errors import ChannelError, ResourceExhausted
 AGENT_TIMEOUT_S = 2.0
 _SUSPECTED_TIMEOUT_S, _SUSPECT_FOR_S = 0.1, 10.0
 """An agent that has just failed to answer is not waited for again, or the waits of one push would add up."""
-_ENLARGER_BYTES, _ENLARGER_TIMEOUT_S = 16 << 20, 1.0
+_ENLARGER_BYTES, _ENLARGER_TIMEOUT_S = 16 << 20, 2.0
 _LASTING_BYTES, _MOST_LASTING = 16 << 20, 64
 _lasting = WeakSet[Pages]()
 """Of the shards that stay on offer while they are in use. Each takes a descriptor."""
