@@ -1,6 +1,7 @@
 """A shard comes from the nearest source, and a source that fails or lies costs only time."""
 
 import contextlib
+import gc
 import os
 import signal
 import threading
@@ -47,6 +48,13 @@ def test_a_put_leaves_the_controller_once(sent, hosts, slots, size_mib):
     ):
         assert holds(session, session.put(value), value)
         assert total(sent()) == size_mib
+        until(lambda: not any(map(entries, fleet.pids)))
+
+
+def test_a_shard_that_came_from_other_hosts_is_freed_without_the_collector():
+    with oarlock.local_fleet(2, 1) as fleet, oarlock.Session(2, hosts=fleet.hosts) as session:
+        session.call(gc.disable).gather()
+        assert holds(session, session.put(SHARD))
         until(lambda: not any(map(entries, fleet.pids)))
 
 

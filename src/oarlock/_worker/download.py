@@ -118,6 +118,8 @@ class Download:
         except (OarlockError, OSError, ValueError):
             if not self._stopped:
                 self.failed.add(source.name)
+        finally:
+            reader = None  # It has `on_slice`, so the shard would stay until the collector ran.
 
     def _read(self, source: Source, reader: Reader, writing: threading.Lock) -> None:
         contested: list[int] = []
