@@ -148,6 +148,14 @@ def test_another_thread_may_wait_for_a_result_but_not_use_it_before_the_block_en
         assert waiting.result(60) == 7
 
 
+def test_a_fetch_that_another_thread_begins_as_the_block_ends_gets_the_value(pair):
+    with pair.step():
+        ref = pair.call(abs, -7)
+        asked = contextvars.Context().run(ref._request, 1)
+    pair.sync()
+    assert pair._queue.fetches.fetch(*asked, 0).result(60) == 7
+
+
 def test_an_inner_block_ends_with_the_outer_one_or_not_at_all(pair):
     log = pair.put([])
     for is_broken in True, False:

@@ -78,6 +78,8 @@ class Frees:
         """Before an entry joins the line, and before a command is numbered. Fills `Sequencer.due`."""
         for _ in range(2):  # A key that need not wait is back at once.
             placed, freed, taken = self._placed.copy(), self._sequencer.freed, self._taken
+            if not (freed or taken or placed):
+                break
             with contextlib.suppress(IndexError):  # A call that needs no line took the last.
                 taken += starmap(freed.popleft, repeat((), len(freed)))
             while taken:

@@ -111,6 +111,7 @@ class HeldFetch:
         self._name_needs(request)
         if queue.gate:
             queue.gate.route(ref, request)
+        if request.in_line:
             return int(request.in_line.ask(request, rank, issue, ref.involved, expiry_s, look))
         return issue(ref.involved)
 

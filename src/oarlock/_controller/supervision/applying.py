@@ -153,7 +153,7 @@ def _apply(
         failed = failures.by_key | failures.unseen
     if own := [key for key in failed if not is_earlier(key)]:
         try:
-            streams.fetches._raise(failed[min(own)])
+            streams.fetches.raise_error(failed[min(own)])
         except CommandError as error:
             error.add_note(_CAUGHT)
             raise
