@@ -11,14 +11,16 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller import io_thread
 from oarlock._protocol.commands import identity
 from tests.support import sessions as rig
 from tests.support.processes import until
 
 
 @pytest.fixture
-def pair():
+def pair(monkeypatch):
     """Only the thread for I/O reads their replies."""
+    monkeypatch.setattr(io_thread, "LATE_S", 3600)
     with oarlock.Session(1, transport="tcp") as first, oarlock.Session(1, transport="tcp") as second:
         yield first, second
 
@@ -26,6 +28,8 @@ def pair():
 def test_sessions_share_it_and_the_last_leaves_nothing():
     source = """
 import os, threading, oarlock
+from oarlock._controller import io_thread
+io_thread.LATE_S = 3600
 def own():
     return sorted(each.name for each in threading.enumerate() if each.name.startswith("oarlock-io"))
 oarlock.Session(1).close()
@@ -43,6 +47,7 @@ print("done")
 
 
 def test_one_that_blocks_it_holds_up_no_other_and_goes_on_afterwards(pair):
+    before = sum(each.name == "oarlock-io" for each in threading.enumerate())
     for blocked, other in pair, pair[::-1], pair:
         is_blocked, may_go_on = threading.Event(), threading.Event()
         blocked._generation.soon(lambda a=is_blocked, b=may_go_on: (a.set(), b.wait(60)))
@@ -51,7 +56,22 @@ def test_one_that_blocks_it_holds_up_no_other_and_goes_on_afterwards(pair):
         assert other.call(abs, -1).get(timeout_s=60) == 1 and not late.done()
         may_go_on.set()
         assert late.result(60) == 2
-    until(lambda: sum(each.name == "oarlock-io" for each in threading.enumerate()) == 1)
+    until(lambda: sum(each.name == "oarlock-io" for each in threading.enumerate()) <= before)
+
+
+def test_one_that_keeps_being_late_is_split_and_loses_no_reply_and_no_timer(monkeypatch):
+    def serve(session):
+        while len({each._generation.loop_ident for each in sessions}) < len(sessions):
+            assert session.call(abs, -1).get(timeout_s=60) == 1
+        reports = session._generation.health._words[0]
+        until(lambda: session._generation.health._words[0] > reports + 1)
+
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(oarlock.Session(1, transport="tcp")) for _ in range(4)]
+        monkeypatch.setattr(io_thread, "LATE_S", -1)
+        list(stack.enter_context(ThreadPoolExecutor(4)).map(serve, sessions))
+    hosts = [each._generation._tenant._host for each in sessions]
+    until(lambda: not any(thread.is_alive() for host in hosts if not host.tenants for thread in host.threads))
 
 
 def test_a_signal_handler_that_has_interrupted_one_session_may_close_another(pair):

@@ -41,7 +41,7 @@ from oarlock._io.channel import Channel
 from oarlock._io.frames import unpack
 from oarlock._io.handshake import Hello, PeerExhausted, dial, join_address, split_address
 from oarlock._io.loop import Loop
-from oarlock._native import Numbering
+from oarlock._native import Numbering, clear_event, set_event
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.thread_pool import Pool
@@ -247,11 +247,10 @@ class Generation:
         with self._wake_lock:
             if self._wake_fd >= 0:
                 self._callbacks.append(action)
-                os.eventfd_write(self._wake_fd, 1)
+                set_event(self._wake_fd)
 
     def _run_callbacks(self) -> None:
-        with contextlib.suppress(BlockingIOError):
-            os.eventfd_read(self._wake_fd)
+        clear_event(self._wake_fd)
         while self._callbacks:
             self._callbacks.popleft()()
 

@@ -219,13 +219,14 @@ class ControllerHealth:
     def fence_store(self) -> None:
         """For any thread. Returns once the store can answer no new request, which takes up to `GRANT_S`."""
         self._stop_heartbeat()
-        if self._leases_end_at == float("inf"):  # Otherwise the store has given the verdict itself.
-            time.sleep(max(self._words[_GRANTED_NS] / 1e9 + GRANT_S - now_s(), 0))
+        left_s = self._words[_GRANTED_NS] / 1e9 + GRANT_S - now_s()
+        if left_s > 0 and self._leases_end_at == float("inf"):  # Otherwise the store has given the verdict.
+            time.sleep(left_s)
 
     def _stop_heartbeat(self) -> None:
         if heartbeat := self._heartbeat:
-            with contextlib.suppress(OSError):
-                heartbeat[0].shutdown(socket.SHUT_RDWR)
+            with contextlib.suppress(OSError, ValueError, OverflowError):  # It may have just been closed.
+                _native.shut_down(heartbeat[0].fileno())
 
     def _hear_monitor(self, frames: list[Frame]) -> None:
         leases = 0

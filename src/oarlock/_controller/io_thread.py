@@ -3,6 +3,9 @@
 Each has a *tenant*, which it uses as a loop of its own. One may block the thread, on a lock whose holder a
 signal handler has interrupted, or in a finalizer. A second thread watches for that. It then takes over all
 the others, and the blocked tenant rejoins them once its thread has come back.
+
+Among busy threads, one gets too small a share of the GIL for many tenants. So a loop that keeps being late
+gives half of them to a new one, which has a thread of its own.
 """
 
 from __future__ import annotations
@@ -12,6 +15,7 @@ import heapq
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -20,12 +24,15 @@ from oarlock._native import keep_gil_for_short_io
 from oarlock._os.latch import Latch
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread, stop_if_interrupted
+from oarlock._protocol.timing import PING_S
 from oarlock.errors import ResourceExhausted
 
 _Action = Callable[[], object]
 IO_THREAD, WATCH_THREAD = "oarlock-io", "oarlock-io-watch"
 _WATCH_S = 0.125
 """An action that is seen twice, so far apart, is taken to be blocked."""
+_TICK_S = LATE_S = PING_S / 4
+"""A loop is split if its timer is this late twice in a row."""
 
 
 class _Replaced(BaseException):
@@ -45,6 +52,30 @@ class _Shared(Loop):
         self.action: list[Tenant] = []
         """While one runs, a new list that has its tenant. Whoever empties it decides which thread goes on."""
         self.is_watched, self._closed = False, Latch()
+        self._ticked_s, self._was_late = time.monotonic(), False
+        self.every(_TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        is_late = (now_s := time.monotonic()) - self._ticked_s > _TICK_S + LATE_S
+        if is_late and self._was_late and len(self.tenants) > 1:
+            with contextlib.suppress(OSError, MemoryError, RuntimeError, ResourceExhausted):
+                self._split()
+            is_late, now_s = False, time.monotonic()
+        self._ticked_s, self._was_late = now_s, is_late
+
+    def _split(self) -> None:
+        other = _Shared()
+        try:
+            other.start()
+        except BaseException:
+            other.close()
+            raise
+        with _lock:
+            for tenant in [each for each in self.tenants if each.missed is None and each.running][1::2]:
+                tenant.move(other)
+            if not other.tenants:
+                other.stop()
+            other.watch()
 
     def start(self) -> None:
         self.threads.append(thread := start_thread(IO_THREAD, self._serve, stop=bool))
@@ -70,6 +101,11 @@ class _Shared(Loop):
             if (action := self.action) is seen and self._take_over(action):
                 return self._serve()
             seen = action
+            if len(self.tenants) < 2:
+                with _lock:
+                    if len(self.tenants) < 2:
+                        self.is_watched = False
+                        return
 
     def _take_over(self, action: list[Tenant]) -> bool:
         with _lock:
@@ -95,11 +131,13 @@ class _Shared(Loop):
             self.stop()
             _shared = None if _shared is self else _shared
 
-    def drop_timers(self, tenant: Tenant) -> None:
-        """On its thread. They would keep a generation alive. A blocked thread may add one meanwhile."""
-        for timer in [each for each in self._timers.copy() if getattr(each[2], "args", [0])[0] is tenant]:
+    def take_timers(self, tenant: Tenant) -> list[tuple[float, int, _Action]]:
+        """On its thread. A blocked one may add a timer meanwhile."""
+        taken = [each for each in self._timers.copy() if getattr(each[2], "args", [0])[0] is tenant]
+        for timer in taken:
             self._timers.remove(timer)
         heapq.heapify(self._timers)
+        return taken
 
 
 _shared: _Shared | None = None
@@ -180,6 +218,25 @@ class Tenant(Loop):
             super().every(period_s, run_all)
         actions.append(action)
 
+    def move(self, host: _Shared) -> None:
+        """On the thread of its present host, between actions. Hold `_lock`."""
+        old, fds = self._host, {*self._readers, *self._writers}
+        for fd in fds:
+            self._show(fd, False)
+        timers = old.take_timers(self)
+        old.tenants.discard(self)
+        host.tenants.add(self)
+        self._host, self._next_at = host, host._next_at
+        self.on_thread(host.ident)
+        for time_s, _, action in timers:
+            host._at(time_s, action)
+        try:
+            for fd in fds:
+                self._show(fd, True)
+        except OSError as error:
+            self.running, self.error = False, error
+            self.after(0, bool)
+
     def park(self) -> None:
         """Hold `_lock`."""
         self.missed = []
@@ -208,7 +265,7 @@ class Tenant(Loop):
             self._on_end(error)
         finally:
             self._leave()
-            self._host.drop_timers(self)
+            self._host.take_timers(self)  # They would keep its generation alive.
 
     def _leave(self) -> None:
         with _lock:

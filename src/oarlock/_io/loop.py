@@ -11,6 +11,7 @@ from collections.abc import Callable
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.channel import Channel
 from oarlock._io.frames import Frame
+from oarlock._native import change_epoll
 from oarlock.errors import ChannelError
 
 _Action = Callable[[], object]
@@ -55,14 +56,8 @@ class Loop:
         else:
             table.pop(fd, None)
         after = self._events(fd)
-        if after == before:
-            return
-        if not before:
-            self._epoll.register(fd, after)
-        elif after:
-            self._epoll.modify(fd, after)
-        else:
-            self._epoll.unregister(fd)
+        if after != before:
+            change_epoll(self._epoll.fileno(), fd, before, after)
 
     def after(self, delay_s: float, action: _Action) -> None:
         self._at(time.monotonic() + delay_s, action)

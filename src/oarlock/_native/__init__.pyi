@@ -3,6 +3,7 @@
 # ruff: noqa: F403
 from oarlock._native.assignments import *
 from oarlock._native.batches import *
+from oarlock._native.brief_calls import *
 from oarlock._native.byte_stream import *
 from oarlock._native.calls import *
 from oarlock._native.chunks import *
