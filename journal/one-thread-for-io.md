@@ -38,7 +38,7 @@ So the target of 10,000 is missed, and 32 replicas carry half of one's rate, not
 | A signal handler interrupts a thread that holds one session's lock, and closes another. Or a finalizer blocks on the shared thread. Every session would wait for ever, or lose its lease. | With two tenants or more, a second thread looks every 0.125 s. If it sees one action twice, it takes over all the other tenants. The blocked one rejoins when its thread comes back. |
 | `close` slept for up to 50 ms under the results' lock, until the store's grant had lapsed. | It now sleeps first. The cause is noted before that, so the store's verdict on the stopped heartbeat cannot take its place. |
 | Beside busy threads, each short read or write costs a wait for the GIL. One thread would pay for 32 sessions' reports in turn. | That thread keeps the GIL for them, and late timers make no way for input. With 32 replicas and 32 busy threads on one core, no session ended in 14 s, and the slowest request took 2.1 s. |
-| That was not enough. A check froze the host of 40 sessions beside four busy threads. The last error came after 7.7 to 10.3 s, against 6.1 with a thread each, and four healthy sessions stalled for up to 2.8 s. An ending gave up the GIL five times, and one thread gets only a fifth of it there. | Those calls keep the GIL too. A loop whose timer is 62 ms late twice in a row gives half of its tenants to a new thread. The last error then came after 6.0 s, and the worst stall was 0.36 s. Loops never merge again. |
+| That was not enough. A check froze the host of 40 sessions beside four busy threads. The last error came after 7.7 to 10.3 s, against 6.1 with a thread each, and four healthy sessions stalled for up to 2.8 s. An ending gave up the GIL five times, and one thread gets only a fifth of it there. | Those calls keep the GIL too. A loop whose timer is 62 ms late twice in a row gives half of its tenants to a new thread. The last error then came after 6.0 s, and the worst stall was 0.36 s. With 32 sessions and 8 threads they were 6.7 and 1.0 s, but 9.2 and 2.5 s beside a test of 512 workers on the same 4 cores. Loops never merge again. |
 
 ## Not done
 

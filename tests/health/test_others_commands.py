@@ -99,7 +99,7 @@ def test_a_send_may_wait_for_room_behind_a_busy_rank_and_no_longer(is_answered):
     with (
         contextlib.suppress(oarlock.WorkerStuck),
         oarlock.Session(3, stall_timeout_s=4) as session,
-        session.step(),
+        slow_step(),
     ):
         answer = session.on(1).call(oarlock.recv, 0).fetch()
         for seconds in (7, 0, 0):
