@@ -22,6 +22,9 @@ A failure is a failed command, and not an exception that leaves a block: program
 - **A trial that counted all of its probes.** After a spell in which every request failed, the early probes kept a mended replica shunned for over 6 s. A run of successes now clears it, and a success is followed by the next probe at once.
 - **A least rate of a tenth.** With 2% bad requests, 31 of 700 histories ended with a healthy replica still on trial, since 4% takes a hundred probes to refute. A least rate cured that, but missed a replica that fails all of 25 steps a second among
   20,000 small requests. Rare failures are now judged over 5 to 10 s, and their probes go in batches, up to a fair share of the traffic. In 12 such histories it was ejected after 1.5 to 3.5 s, and in 12 where all failed alike none was shunned.
+- **Putting a caught error down to the next block that ends.** An independent check, run by a model, kept one block open and caught 20 errors a second in it. Good probes took the blame, and 10 healthy replicas were ejected in 20 s.
+  An error now marks the block whose thread or task is told of it. Only one that is heard of outside any block is still guessed at, and never while a longer block is open. Such a trial begins 1.5 s later, after any late errors.
+  On running processes, in one run each, a broken replica was ejected after 0.9 s if errors were caught in their blocks, 2.3 s if results were read after them, and 6.3 s if its commands were only sent.
 - **Judging at every turn.** In 1 of 2,000 histories, probes had failed in a spell of bad requests, and the peers' rate then fell until a healthy replica stood out. Only a fresh failure now ejects one.
 - **Python's `hash` for a key's home.** That of bytes differs in each process, so a seeded test failed only now and then. That of a pair of integers gave two replicas 5,209 and 11,172 buckets. It is now XXH3.
 

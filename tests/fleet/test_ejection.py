@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -59,6 +60,31 @@ def test_bad_requests_with_one_key_cost_no_replica():
             assert not fails(supervisor, next(keys))
         until(lambda: models(supervisor) == before and not supervisor._roster.router.probes, 60)
         assert {each.value for each in supervisor._roster.serving} == before
+
+
+@pytest.mark.parametrize("reads_errors", [True, False])
+def test_a_long_block_whose_own_commands_keep_failing_costs_no_replica(reads_errors):
+    def bad_client():
+        with supervisor.use() as model:
+            for _ in range(40):
+                ref = model.session.call(divmod, 1, 0)
+                if reads_errors:
+                    with pytest.raises(oarlock.CommandError):
+                        ref.get()
+                time.sleep(0.05)
+            get_lost_errors(model.session)
+
+    def get_lost_errors(session):
+        while True:
+            with contextlib.suppress(oarlock.CommandError):
+                return session.sync()
+
+    with replicated(3, on_error=id) as supervisor, ThreadPoolExecutor(1) as pool:
+        before, client = {*supervisor._roster.serving}, pool.submit(bad_client)
+        while not client.done():
+            assert not fails(supervisor)
+        client.result()
+        assert {*supervisor._roster.serving} == before and not any(each.ejection for each in before)
 
 
 def test_an_ejected_session_gets_no_new_request_and_finishes_those_that_it_has():

@@ -32,6 +32,7 @@ class Service:
         self.roster, self.failing = Roster(rng.choice([2, 3, 3, 5, 8]), 0), Failing()
         self.rate, self.work_s = rng.choice([40, 100]), rng.choice([0.005, 0.2])
         self.has_keys, self.catches = rng.random() < 0.5, rng.random() < 0.3
+        self.strays = not self.catches and seed % 2  # Another thread gets the error, and passes it on.
         self.now, self.ends, self.order, self.failed_at, self.fewest = 0.0, [], itertools.count(), [], 99
         self.turn()
 
@@ -53,7 +54,8 @@ class Service:
             self.now += rng.expovariate(self.rate)
             while self.ends and self.ends[0][0] < self.now:
                 _, _, gate, replica, has_failed = heapq.heappop(self.ends)
-                replica.session._generation.results.failures.counts[0] += has_failed
+                if has_failed:
+                    (replica.blocks.stray_errors if self.strays else gate.errors).append(None)
                 gate.end(ValueError if has_failed and not self.catches else None)
             if self.now > next_turn:
                 next_turn = self.now + TURN_S
@@ -97,6 +99,7 @@ def test_a_replica_that_fails_only_its_few_steps_among_many_small_requests_is_re
     for seed in range(10):
         service = Service(seed)
         service.rate, service.work_s, service.has_keys = 2000, 0.001, False
+        service.strays = service.catches = seed % 2  # Results are read after their blocks.
         service.run(1, lambda _: False)
         rng, broken = service.rng, service.busiest()
         while not service.ejected and service.now < 20:

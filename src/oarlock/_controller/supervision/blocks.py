@@ -28,15 +28,17 @@ _T = TypeVar("_T")
 _inside: ContextVar[tuple[Gate, ...]] = ContextVar("oarlock_use", default=())
 _KEPT_OUTCOMES = 2000
 """Of one session, between two turns of the scheduler."""
-Outcome = tuple[int | None, bool, list[object]]
-"""A request's key, whether it was a probe, and a list that begins with the class of its exception or None."""
+Outcome = tuple[int | None, bool, list[object], list[None]]
+"""A request's key, whether it was a probe, and its gate's `closed` and `errors`."""
 
 
 class Gate(Ending):
     def __init__(self) -> None:
         super().__init__(_inside)
         self.closed = self._kinds
-        """Gets an item."""
+        """Gets an item: the class of the exception that ends the block, or None."""
+        self.errors: list[None] = []
+        """Gets one if the block's own thread or task is told of a failed command."""
         self.afterwards: list[object] = []
         """Native functions for `end` to call, each followed by its argument."""
         self.end = partial(call_then, self.end, self.afterwards)
@@ -66,6 +68,8 @@ class Blocks:
         self.open: set[Callable[[], bool]] = set()
         """Each one's `is_open`."""
         self.outcomes: deque[Outcome] = deque(maxlen=_KEPT_OUTCOMES)
+        self.stray_errors: deque[None] = deque(maxlen=_KEPT_OUTCOMES)
+        """An item for each failed command that was heard of outside any of them."""
         self._updates = 0
         self._updates_seen = weakref.WeakKeyDictionary[object, int]()
         """By each caller, at its latest block."""
@@ -84,6 +88,13 @@ class Blocks:
 
     def has_any(self, gates: tuple[Gate, ...]) -> bool:
         return any(gate.is_open in self.open for gate in gates)
+
+    def note_error(self) -> None:
+        own = [each for each in _inside.get() if each.is_open in self.open]
+        if own:
+            own[-1].errors[:] = [None]
+        else:
+            self.stray_errors.append(None)
 
     def note_caller(self, gate: Gate, exclusive: Exclusive) -> None:
         self._updates_seen[_caller()] = self._updates

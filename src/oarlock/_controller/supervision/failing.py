@@ -30,6 +30,8 @@ _PROBE_S, _MOST_EXPECTED = 0.2, 25
 """A trial ends once the replica would have failed that many probes, at the rate for which it was shunned."""
 _SPARE_FAILURES, _REQUESTS_A_PROBE = 5, 200
 """Probes may fail that many more requests than the peers would have, and then one in that many."""
+_LATE_ERRORS_S = 1.5
+"""Errors that nobody waits for are heard of within this. They must not be taken for the probes'."""
 _KEPT_KEYS = 10_000
 _log = logging.getLogger("oarlock")
 
@@ -109,12 +111,17 @@ class _Trial:
 
 @dataclass
 class _Record:
-    failed_commands: int
-    unexplained: int = 0
-    """Failed commands that no block's end has accounted for yet."""
+    strays: int = 0
+    """Errors that were heard of outside any block, and that no block's end has accounted for yet."""
+    has_guessed: bool = False
+    were_open: set[object] = field(default_factory=set)
     recent: deque[bool] = field(default_factory=lambda: deque(maxlen=100))
     periods: tuple[Tally, Tally] = field(default_factory=lambda: (Tally(), Tally()))
     trial: _Trial | None = None
+
+
+def _is_error(kind: object) -> bool:
+    return isinstance(kind, type) and issubclass(kind, Exception)
 
 
 class Failing:
@@ -127,7 +134,9 @@ class Failing:
     def review(self, roster: Roster[Any], now: float) -> None:
         """Shuns and ejects replicas, and gives the router those that are due a probe."""
         known, serving = self._records, roster.serving
-        self._records = {each: known.get(each) or _Record(sum(each.failures.counts)) for each in serving}
+        self._records = {each: known.get(each) or _Record() for each in serving}
+        for replica in self._records.keys() - known.keys():
+            replica.failures.on_told = replica.blocks.note_error
         if (period := now // _PERIOD_S) != self._period:
             self._period = period
             for record in self._records.values():
@@ -147,30 +156,33 @@ class Failing:
     def _read(self, replica: Replica[Any], record: _Record) -> list[bool]:
         """Returns whether each request has failed that has ended since the last turn, but for probes.
 
-        A block that an exception ended is the first to account for a failed command. If the program has
-        caught the error inside the block, it is put down to the next that ends.
+        One has if it was told of a failed command. An error that was heard of outside any block, as by an
+        engine's thread, is put down to one that an exception ends. Failing that, it goes to the next that
+        ends, unless a longer one is open, which may be the source of any number.
         """
-        queue = replica.blocks.outcomes
-        ended = [queue.popleft() for _ in range(len(queue))]
-        before, record.failed_commands = record.failed_commands, sum(replica.failures.counts)
-        errors = record.unexplained + record.failed_commands - before
-        outcomes = [False] * len(ended)
-        if errors or self._failed_on or record.trial:
-            outcomes, raised = [], sum(kinds[0] is not None for _, _, kinds in ended)
-            caught = errors - raised if not raised else 0
-            for key, is_probe, kinds in ended:
-                has_failed = errors > 0 and (kinds[0] is not None or caught > 0)
-                errors -= has_failed
-                counts = key is None or self._counts(key, record, has_failed)
-                if not record.trial:
-                    outcomes += [has_failed] * counts
-                elif is_probe and counts:
-                    record.trial.note_probe(has_failed)
-                elif is_probe:
-                    record.trial.ignored += 1
-            # A result may also be read just after its block.
-            errors = min(errors, replica.blocks.count() + (not raised))
-        record.unexplained = errors
+        blocks, trial = replica.blocks, record.trial
+        ended = [blocks.outcomes.popleft() for _ in range(len(blocks.outcomes))]
+        strays = record.strays + len([blocks.stray_errors.pop() for _ in range(len(blocks.stray_errors))])
+        strays *= not trial or trial.offered > 0
+        is_any_long, record.were_open = (
+            not record.were_open.isdisjoint(blocks.open.copy()),
+            {*blocks.open.copy()},
+        )
+        has_raised = bool(strays) and any(_is_error(closed[0]) for _, _, closed, _ in ended)
+        outcomes: list[bool] = []
+        for key, is_probe, closed, errors in ended:
+            has_failed = bool(errors)
+            if strays and not errors and (_is_error(closed[0]) if has_raised else not is_any_long):
+                has_failed, strays = True, strays - 1
+                record.has_guessed |= not has_raised
+            counts = key is None or self._counts(key, record, has_failed)
+            if not trial:
+                outcomes += [has_failed] * counts
+            elif is_probe and counts:
+                trial.note_probe(has_failed)
+            elif is_probe:
+                trial.ignored += 1
+        record.strays = min(strays, blocks.count() + (not has_raised))
         record.recent.extend(outcomes)
         record.periods[1].add(outcomes)
         return outcomes
@@ -195,7 +207,8 @@ class Failing:
         peers = sum((period for each in others for period in each.periods), Tally())
         for own, usual in (few, lately.rate), (sum(record.periods, Tally()), peers.cautious_rate):
             if own.stands_out(usual, _SHUN_AT):
-                replica.is_shunned, record.trial = True, _Trial(own.rate, now + _PROBE_S)
+                first_probe_at = now + (_LATE_ERRORS_S if record.has_guessed else _PROBE_S)
+                replica.is_shunned, record.trial = True, _Trial(own.rate, first_probe_at)
                 return _log.warning(
                     "%d of the last %d requests have failed on the replica on %s, so it gets few for now",
                     *(own.failures, own.requests, ", ".join(sorted(replica.hosts))),

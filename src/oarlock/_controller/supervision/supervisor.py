@@ -76,7 +76,7 @@ def _hand_over(replica: Replica[_T], gate: Gate, key_hash: int | None, is_inner:
         note_inside(gate)
     blocks = replica.blocks
     blocks.note_caller(gate, replica.session._streams.exclusive)
-    gate.afterwards += blocks.outcomes.append, (key_hash, replica.is_shunned, gate.closed)
+    gate.afterwards += blocks.outcomes.append, (key_hash, replica.is_shunned, gate.closed, gate.errors)
     return replica.value
 
 
