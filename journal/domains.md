@@ -36,7 +36,7 @@ An agent gives it in the handshake's answer, so reservations, saves and repairs 
 
 ## A wrong guess
 
-Hosts that had failed in the last minute first ranked below everything, as in 0.8.0. A check that restarted one rack's agents then found that, for a minute after, saves kept both copies in the other rack, and lost one by killing that rack at once. A refused dial costs nothing to repeat. Now only a slow failure outranks the domain, and a silent host and 8 of its domain are asked again in the background until they answer.
+Hosts that had failed in the last minute first ranked below everything, as in 0.8.0. A check that restarted one rack's agents then found that, for a minute after, saves kept both copies in the other rack, and lost one by killing that rack at once. A refused dial costs nothing to repeat. Now only a slow failure outranks the domain, and a silent host and 8 of its domain are asked again in the background until they answer. Each further timeout at first moved a host's time of silence on, past the answers of its healthy neighbours, so they passed for lost again. A repeated test found that in two runs of three.
 
 ## Open
 

@@ -40,4 +40,5 @@ The same check restarted agents on read-only disks. They could not take the lock
 
 `test_power_cuts.py` records, before each write, sync, rename and removal of a real agent, what a loss of power would leave: once with only synced data, and once with a seeded, torn choice of the rest. A new folder reader starts on each, and must have every save and release that the client had heard of by then.
 Taking out any one of the six syncs makes it fail.
+The chaos runs of saves empty an agent's folder when it returns. 14 of their seeds also passed with the folders kept.
 `chaos/power_loss.py` is for real machines. With SIGKILL of three agents under load, three runs kept all 276 confirmed values, and brought back none of 258 released ones.

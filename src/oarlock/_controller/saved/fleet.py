@@ -144,8 +144,10 @@ class Fleet:
                 self.note_answer(host, caller.domain)
             elif time.monotonic() < until_s:
                 if isinstance(answer, ChannelTimeout):
-                    self.note_failure(host, is_slow=True)
+                    self._slow_at_s.setdefault(host, time.monotonic())  # Answers are compared with its start.
                 return holds_client().loop.after(_GREET_S, partial(self._greet, host, until_s))
+            else:
+                self._slow_at_s.pop(host, None)
             self._greeted.discard(host)
 
         caller = holds_client().hosts.ask(host, self.secret, Renew(""), hear)
