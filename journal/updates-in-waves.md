@@ -25,7 +25,7 @@ These were reasoned through. Only the last was built.
 - **`fn` begins nowhere until all have prepared.** Otherwise one host with too little memory would cost every replica that already had the update. A session that joins later and cannot prepare is ejected, for the same reason.
 - **`prepare`'s commands are judged by the refs that it returns.** Requests' commands come between its own, so neither a range of command numbers nor a `sync` can tell whose an error is.
 - **`prepare`'s calls carry a step number that says they change nothing.** At first they were bare calls. An independent check, run by a model, ran one out of memory on one rank: with two streams that ended every replica at once, and with one it refused innocent requests' collectives.
-  Workers now leave such a failure out of their ledgers, as they do a failed `put`. Messages are still refused until `recover()`, and a `step()` that `prepare` opens itself is an ordinary one.
+  Workers now leave such a failure out of their ledgers, as they do a failed `put`. It refuses no messages either, unless it has sent or received one. A `step()` that `prepare` opens itself is an ordinary one.
 - **A pool's job belongs to whoever submitted it.** The first rule took any thread that had ever had a `use` block for a request's. An independent check, run by a model, had `prepare` load on the pool that also served requests:
   the load was not pinned, and a restarted replica served other weights. Its restore was not kept either, and a request's load on a fresh thread was refused. A thread that nothing shows to be a request's now counts as `prepare`'s, which can only refuse.
 - **One long request holds up only its own replica.** A replica that a block has held for 0.7 s goes to the back of the line, once. If it is still held after `retire_timeout_s` it is ejected, where 0.8.0 dropped every replica that had the update.

@@ -236,3 +236,18 @@ def test_a_preparation_that_fails_on_one_rank_ends_no_session_with_streams_and_r
             with pytest.raises(oarlock.CommandError, match="MemoryError"):
                 supervisor.update(adopt, prepare=prepare)
         assert serving(supervisor) is first and ask(supervisor) == 0
+
+
+def test_a_preparation_that_fails_on_one_rank_refuses_no_later_message():
+    def through_a_pipeline():
+        with supervisor.use() as model:
+            with model.session.step():
+                model.session.on(1).send(oarlock.send, 7, to=0)
+                received = model.session.on(0).call(oarlock.recv, 1)
+            return received.get()
+
+    with replicated(1, workers=2) as supervisor:
+        assert through_a_pipeline() == 7
+        with pytest.raises(oarlock.CommandError, match="MemoryError"):
+            supervisor.update(adopt, prepare=lambda model: model.session.call(run_out_on_rank_1))
+        assert through_a_pipeline() == 7
