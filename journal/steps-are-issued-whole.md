@@ -8,6 +8,17 @@ Steps also took turns, by polling, so one task's `await` inside its block held u
 **Decision.** The block holds its encoded calls and fetches. As it ends, one native call numbers all of them under `Exclusive.lock`, or they join their line as one unit. An exception issues none.
 Nothing waits for an open step any more. A step waits in two places, both as a plain call does: for an `exclusive` block, and for room.
 
+**Cost.** Medians of three alternating runs on two local workers, before and after, on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| A step of one call, and its `get` | 24 to 42 us | 15 to 21 |
+| A step of two sends | 25 to 35 | 11 to 17 |
+| A step of eight calls, each on the last one's result | 330 to 520 | 480 to 610 |
+| A step with an argument of 4 MB | 1,130 to 1,790 | 1,140 to 2,240 |
+
+A chained call needs an alias, which is one more command, and the general encoder. An argument is copied once more, and the workers start only when the block has ended.
+
 ## Options
 
 | Option | Outcome |

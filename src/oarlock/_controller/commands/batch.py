@@ -265,8 +265,8 @@ class Batch(Held):
         for each in remote:
             if each.holders.members > ranks.members:
                 queue.check_load(each)
-        if type(call.ref) is HeldRef:
-            call.ref.inputs, call.ref.involved = queue.inputs_of(ranks, remote)
+        if type(ref := call.ref) is HeldRef:
+            ref.inputs, ref.involved = queue.inputs_of(ranks, remote) if remote else (None, ranks)
 
     def _join(self, gate: Gate) -> None:
         self.unit = unit = self.unit or Unit()

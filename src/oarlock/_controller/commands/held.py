@@ -279,8 +279,9 @@ class Held:
         step = self.number if kind <= CALL else 0
         outer, whole = wrapped(kind, [payload], ranks, busy_s, 0, step)
         call = Call(source or prepared, step, busy_s, ref, (outer, detail, whole, ranks))
-        if ref and refs:
-            ref.involved = queue.sets.of(ranks.members.union(*[each.involved.members for each in refs]))
+        for each in refs:
+            if ref and each.involved is not ref.involved:
+                ref.involved = queue.sets.of(ref.involved.members | each.involved.members)
         with queue.exclusive.lock:
             if queue.generation.cause:
                 queue.generation.check()
