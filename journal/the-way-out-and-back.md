@@ -103,7 +103,7 @@ The last ranged from 37 to 290 ms for old and new alike, and each process's CPU 
 
 ## What is left
 
-The way is still over its aims. For 8 KiB, the largest parts are the Python of `fetch()` before its write, the spread of the workers' starts, and the two threads that a callback needs.
+With workers that keep their cores between steps, and fetches that are issued natively, `serve` gave 1.07 ms and 2.05 at 2c25edaf. So the way is still over its aims. For 8 KiB, the largest parts are the Python of `fetch()` before its write, the spread of the workers' starts, and the two threads that a callback needs.
 For 256 KiB they are the passes over cold memory: the frame, TLS's buffers and the kernel's new pages, for each host in turn. The table of single changes came before workers kept their cores between steps,
 and had the page faults described below, so the second writer deserves another run. The worker's fetch is still eleven Python calls, worth about 20 µs.
 
