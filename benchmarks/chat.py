@@ -228,11 +228,12 @@ async def recover(options: list[str], kills: int, spares: list[str]) -> None:
                     await asyncio.sleep(0.001)
                 killed_s = await server.kill_a_worker()
                 assert (await answer).text == expected.text
-                # One token may have been on its way, so the pause ends with the longest gap.
-                later_s = [killed_s, *(each for each in times_s if each > killed_s)]
-                pauses_s.append(later_s[np.diff(later_s).argmax() + 1] - killed_s)
+                pauses_s.append(np.diff(times_s[sum(each < killed_s for each in times_s) - 1 :]).max())
         each = ", ".join(f"{pause:.2f}" for pause in pauses_s)
-        print(f"Kill to next token, spare {spare}: {statistics.median(pauses_s):.2f} s ({each})", flush=True)
+        print(
+            f"Longest silence from a kill on, spare {spare}: {statistics.median(pauses_s):.2f} s ({each})",
+            flush=True,
+        )
 
 
 async def find_capacity(

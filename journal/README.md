@@ -157,6 +157,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Waiting in line for slots](waiting-in-line-for-slots.md) | Agents order waiting sessions alike, so a small one cannot starve a large one. |
 | [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Hosts are launched eight at a time, `status` uses every core, and a busy controller no longer takes the fleet for full. |
 | [Make before break](standby.md) | The supervisor prepares the next session before it gives up the last. |
+| [A shadow shares its replica's slots](shadows.md) | Failover with no spare hardware, and how a second session keeps off the first one's cores and memory. |
+| [Replicas are set up side by side](side-by-side-set-ups.md) | Only the search for slots takes turns. |
 | [A failover brought back the old weights](a-failover-brought-back-old-weights.md) | Why `Supervisor.update` applies a swap to every session, now and later. |
 | [Later sessions repeat every update](later-sessions-repeat-every-update.md) | A key says which one an update replaces. `exclusive` is refused where nothing would repeat it. |
 | [An update fails if any of its commands does](an-update-fails-with-any-command.md) | No more guesses about which errors were caught. |
