@@ -1,5 +1,6 @@
 """A second session in a replica's own slots: as a standby, as a successor, and to leave a silent host."""
 
+import asyncio
 import contextlib
 import itertools
 import logging
@@ -279,6 +280,37 @@ def test_replace_needs_no_spare_slots_and_a_long_request_finishes_on_the_old_ses
             assert old.answer() == 0 and leased(hosts) == [1, 1]
         until(lambda: old.session.ending and generations(hosts) == [1 + shadow] * 2, 60)
         assert not failures
+
+
+@pytest.mark.parametrize("then", ["is cancelled", "loses its replica", "is closed"])
+def test_a_replace_in_borrowed_slots_leaves_none_taken_whatever_happens_meanwhile(then):
+    def set_up(session):
+        if next(calls) == 1:
+            began.set()
+            until(lambda: session.ending or go.is_set(), 60)
+        return Model(session)
+
+    async def main():
+        replacing = asyncio.create_task(supervisor.replace_async())
+        assert await asyncio.to_thread(began.wait, 60)
+        if then == "is cancelled":
+            replacing.cancel()
+        elif then == "is closed":
+            supervisor.close()
+        else:
+            model.kill(), go.set()
+        return type((await asyncio.gather(replacing, return_exceptions=True))[0])
+
+    calls, began, go = itertools.count(), threading.Event(), threading.Event()
+    with rig.fleet_of(1) as hosts, oarlock.Supervisor(set_up, 1, hosts=hosts) as supervisor:
+        model = serving(supervisor)
+        outcome = asyncio.run(main())
+        assert outcome is {"is cancelled": asyncio.CancelledError, "is closed": RuntimeError}.get(
+            then, type(None)
+        )
+        until(lambda: leased(hosts) == generations(hosts) == [then != "is closed"], 30)
+        if then != "is closed":
+            assert ask(supervisor) == 0 and (serving(supervisor) is model) == (then == "is cancelled")
 
 
 def test_an_update_can_ask_for_a_second_session_and_switch_to_it():
