@@ -73,7 +73,7 @@ not kept, and a GPU. So it also ends a shadow when the host's reserve runs out, 
 
 ## Two things that a shadow could have broken
 
-- Two sessions on one silent host do not notice that at the same moment. A switch between them would retire a replica for nothing, so both must have been as they are for 0.25 s.
+- Two sessions on one silent host do not notice that at the same moment. A switch between them would retire a replica for nothing, so both must have been as they are for 0.4 s, and the host's agent must answer. The first guess of 0.25 s left out how often a session looks, and a test failed once in 25 runs.
 - A shadow is always on its replica's hosts, so failovers would keep a replica on a bad host for ever. Once that host is blamed, the replica moves, if others have room.
 
 ## Figures

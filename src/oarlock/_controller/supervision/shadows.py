@@ -17,10 +17,11 @@ from oarlock._controller.supervision.backoff import Backoff
 from oarlock._controller.supervision.jobs import Attempt
 from oarlock._controller.supervision.replica import Replica
 from oarlock._controller.supervision.roster import Roster
+from oarlock._protocol.timing import PING_S
 
 _T = TypeVar("_T")
-_STEADY_S = 0.25
-"""Two sessions notice that one host is silent, or is back, within this long of each other."""
+_STEADY_S = 1.6 * PING_S
+"""Two sessions notice that one host is silent within this long: a heartbeat apart, and one look later."""
 
 
 class _Past:
