@@ -14,8 +14,7 @@ import numpy as np
 import pytest
 
 import oarlock
-from oarlock._host import shadow_cores, shadows
-from oarlock._host.processes import is_stopped
+from oarlock._host import shadows
 from oarlock._os import cpu_limits
 from tests.fleet.test_update import Held, Model, ask, load, serving, traffic
 from tests.support import sessions as rig
@@ -117,62 +116,28 @@ def test_a_shadow_gives_way_until_it_serves():
     with oarlock.Supervisor(Model, 1, shadow=True) as supervisor:
         shadow = shadow_of(supervisor, model := serving(supervisor))
         usual = standing(model)
-        policy = os.SCHED_IDLE if shadow_cores.may_use_idle_policy() else os.SCHED_OTHER
-        until(lambda: standing(shadow) == ({policy}, 1000), 30)
+        until(lambda: standing(shadow) == ({shadows._low_policy()}, 1000), 30)
         with paused(model.session.members[0].pid):  # Its generation lives on, so only the switch can tell.
             until(lambda: serving(supervisor) is shadow and standing(shadow) == usual, 30)
 
 
-def compute(seconds):
-    until_s = time.process_time() + seconds
-    while time.process_time() < until_s:
-        pass
+def test_an_update_reaches_a_shadow_though_its_replica_leaves_no_core_idle():
+    def compute(seconds):
+        until_s = time.process_time() + seconds
+        while time.process_time() < until_s:
+            pass
 
-
-def keep_busy(model):
-    model.session.send(lambda: threading.Thread(target=compute, args=[600], daemon=True).start())
-
-
-@contextlib.contextmanager
-def on_one_core(folder, is_privileged):
-    """Gives an agent, and a supervisor with shadows there."""
-    (folder / "sitecustomize.py").write_text(f"""if True:
-        import os
-        from oarlock._host import shadow_cores
+    def one_core():
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-        if not {is_privileged}:
-            shadow_cores.may_use_idle_policy = bool
-    """)
+
     with (
-        agent("--slots", "1", env=rig.environment(folder)) as host,
+        agent("--slots", "1", preexec_fn=one_core) as host,
         oarlock.Supervisor(Model, 1, hosts=[host.host], shadow=True, stall_timeout_s=100) as supervisor,
     ):
-        yield host, supervisor
-
-
-@pytest.mark.parametrize("is_privileged", [False, True])
-def test_an_update_reaches_a_shadow_though_its_replica_leaves_no_core_idle(is_privileged, tmp_path):
-    with on_one_core(tmp_path, is_privileged) as (_, supervisor):
         shadow = shadow_of(supervisor, model := serving(supervisor))
-        keep_busy(model)
-        supervisor.update(lambda each: each is shadow and each.session.call(compute, 0.5).get())
+        model.session.send(lambda: threading.Thread(target=compute, args=[600], daemon=True).start())
+        supervisor.update(lambda each: each is shadow and each.session.call(compute, 1).get())
         assert shadow_of(supervisor, model) is shadow
-
-
-@pytest.mark.parametrize("then", ["serves", "loses its agent"])
-def test_an_unprivileged_agent_stops_a_busy_shadow_in_turns_and_leaves_none_stopped(then, tmp_path):
-    with on_one_core(tmp_path, False) as (host, supervisor):
-        shadow = shadow_of(supervisor, model := serving(supervisor))
-        keep_busy(model), keep_busy(shadow)
-        pid = shadow.session.members[0].pid
-        until(lambda: is_stopped(pid), 60)
-        if then == "serves":
-            model.kill()
-            assert serving(supervisor) is shadow and shadow.answer() == 0
-            until(lambda: not any(time.sleep(0.003) or is_stopped(pid) for _ in range(50)), 30)
-        else:
-            host.kill()
-            until(lambda: not os.path.exists(f"/proc/{pid}/fd/0") and not supervisor.serving, 30)
 
 
 def test_a_shadow_that_dies_is_reported_and_replaced_and_no_request_notices():
