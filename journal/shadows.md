@@ -39,7 +39,7 @@ These are three runs each, on two hosts of 8 cores with TLS. The quiet p99 was 4
 | `SCHED_BATCH` | 1,807, 2,017, 2,162 | 133 to 288 |
 | `SCHED_IDLE` | 167, 193, 211 | 51 to 223 |
 | … with a warm-up that sleeps | 168, 198, 266 | 153 to 307 |
-FIGURES_K
+| `SCHED_IDLE` with the two changes below, on a later commit: one run, quiet p99 33 ms | 739 | 217 |
 
 **The first guess was that the switch was slow. It was not.** A timeline showed it done 13 to 37 ms after the kill. The rest was the old workers' exit. That takes
 7 ms of a core, but a whole teardown once a command has imported an extension module, and all of them do it at once. So a generation that has ended gives way too.
@@ -48,6 +48,10 @@ for their handlers and files. A teardown that outlasts that still slows steps: o
 
 **`SCHED_IDLE` alone was wrong.** Beside a replica that never left its core, a shadow with a second of work was declared frozen, and the update failed.
 So one that gets under a fifth of what it could use in one tick has the usual policy for the next.
+
+That is the likely reason for the table's last row, though it has not been shown. On that commit the run used 15 cores in place of 7.5, and the next shadow took 9 s to be
+ready in place of 4.5. If the replica's workers spin between commands, a shadow takes that for work and starves, and each tick that it is then given holds steps up.
+The next thing to try is a replica that does not spin while its shadow is being set up.
 
 **Linux lets only a privileged process take a thread out of `SCHED_IDLE`,** or lower its nice value. Without `CAP_SYS_NICE` or `RLIMIT_NICE`, the agent
 leaves the policy alone, and the first row holds. These need no privilege. Each is one noisy run of `serve`, with two workers, beside a busy loop on each one's core:
@@ -60,7 +64,8 @@ leaves the policy alone, and the first row holds. These need no privilege. Each 
 | A slice of 0.1 ms; the same under `SCHED_BATCH`; one of 100 ms | 18.4; 16.9; 24.3 | 38; 38; 60 |
 | Stopped by a signal for 16 ms in 20 | 10.9 | 82 |
 
-Only the last helps. It is not built: it would wake a process that an operator has stopped, and failure detection would have to tell its stops from a freeze.
+Only the last seemed to help, so it was built, and is [rationing-a-shadow.patch](rationing-a-shadow.patch). Its tests pass. But in the benchmark above, one run had a p99 of 1,124 ms,
+hardly better than the first row, and that does not pay for stopping a program's processes. A guess at why: the agent that must end each turn waits for a core too.
 Confining a shadow to one core was not tried, because vLLM and OpenMP size themselves by the affinity that they find.
 
 A shadow's mark has its replica's bits, so `core_shares.py` takes both for one session. Otherwise a set-up would halve the replica's cores.
@@ -78,4 +83,12 @@ not kept, and a GPU. So it also ends a shadow when the host's reserve runs out, 
 
 ## Figures
 
-FIGURES_H
+| Case | Layout | Fault to the next correct step |
+|---|---|---|
+| A killed worker, no shadow | 4 workers on 4 hosts, shards of 128 MiB that only the controller can read, 10 Gbit/s, TLS, a warm-up of 3 s, three cores in all; one run | 3.8 s |
+| A silent host | The same | 5.2 s |
+| A chat, with a shadow and no free slot | SmolLM2-135M on 3 hosts, three cores in all; three kills | 89, 98 and 130 ms. The longest later gap was 192 ms. |
+
+The run with 16 shards of 1 GiB did not finish its three cases in the 200 s that it was given, and printed nothing. So the figures of the first paragraph have no counterpart yet.
+
+The chat benchmark first said 1.8 s, which was worse than with no spare at all. It measured until the end of the longest gap, and with so short a failover that was some later one.

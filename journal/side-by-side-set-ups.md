@@ -22,10 +22,11 @@ The decisions moved from `scheduler.py`, which had 501 lines, to `planner.py`. T
 |---|---|
 | The first set-up alone, and then the rest | Not built. It would make the pins first, and fail once for a bad `set_up`. But every cold start would take two set-ups, and a controller that returns must serve within one. |
 | All searches at once too | Not built. They would choose the same hosts, and a full fleet would call `on_failure` once for each missing replica at every try. |
-| Searches take turns | Chosen. FIGURES_D |
+| Searches take turns | Chosen. 6.4 and 7.6 s on 32 cores, and 6.1 to 7.4 s on three. |
+| … and each first asks three hosts where the last saw room | Chosen. 195 dials in place of 484. On three cores of a crowded machine: 3.9, 3.9, 5.2 and 9.7 s. Not yet run on a quiet one. |
 
-What is left is the searches. Each dials 16 hosts or more under TLS, and took 0.08 to 0.38 s on three crowded cores, nearly all of it in the controller.
-Dialling first a host that the last search saw with room would cut that, but would pass over the ranking of domains.
+More cores gained nothing, because the searches were the controller's work: each dialled 16 hosts under TLS. A search whose three hosts leave any doubt, as of a
+domain, still goes on to others. Recoveries began so too at first, and in the simulation of 1,000 sessions one then held more connections than its bound allows.
 
 ## What else had to change
 

@@ -11,6 +11,7 @@ from itertools import islice
 from oarlock._controller.placement.fleet_view import FleetView
 
 FIRST_BATCH = 16
+_FEW = 3
 
 
 class HostOrder:
@@ -21,9 +22,13 @@ class HostOrder:
         self._hosts, self._slots, self._seed, self._view, self._chance = hosts, slots, seed, view, chance
         self._rotation: deque[str] = deque()
 
-    def first_batch(self, now: float) -> list[str]:
+    def first_batch(self, now: float, is_in_turn: bool) -> list[str]:
+        """Replicas search in turn, so each begins with a few of the hosts where the last saw room."""
         if len(self._hosts) <= FIRST_BATCH:
             return list(self._hosts)
+        rooms = self._view.rooms.copy() if is_in_turn else {}
+        if fitting := [host for host in rooms if rooms[host] >= self._slots and host in self._hosts]:
+            return self._chance.sample(fitting, min(_FEW, len(fitting)))
         usual = random.Random(self._seed).sample(list(self._hosts), FIRST_BATCH)
         batch = [host for host in usual if not self._view.seems_useless(host, now)]
         return batch + self.batch(FIRST_BATCH - len(batch), batch)

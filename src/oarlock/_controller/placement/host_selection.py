@@ -298,7 +298,9 @@ class SlotSearch:
             most, batch, late_at = _LATER_PASS, self._order.batch(size, asked), overdue
         else:
             most = _ENOUGH_SEEN + _HOSTS_A_SLOT * self._slots
-            batch = self._listed(self._place.renew()) + self._order.first_batch(time.monotonic())
+            # What a recovery has seen of the fleet is old, and others may be after the same room.
+            is_in_turn = bool(self._replacing) and self._place.urgency is not Urgency.RECOVERY
+            batch = self._listed(self._place.renew()) + self._order.first_batch(time.monotonic(), is_in_turn)
             most = FIRST_BATCH if self._has_another_failed else most
             late_at = max(overdue, self._first_turn_at + ANSWER_S)
         must_go_on = most > _LATER_PASS
