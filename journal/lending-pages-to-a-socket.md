@@ -39,6 +39,18 @@ One command took the variants in random order, 12 sums at a time, with rewritten
 
 For frames over 64 KiB, lending changed nothing under BBR in five further comparisons, and gained 7 to 10% in five of seven under Reno. So a link whose round trip is under 128 µs leaves BBR. CUBIC, which is Linux's default, does not pace, and stays.
 
+## It loses on Zen 3
+
+We first turned it on everywhere, from one machine's figures. On a quiet Zen 3, turning it *off* changed a sum by these percentages:
+
+| Hosts × cores, workers | 8 KiB | 32 | 64 | 128 | 256 |
+|---|---|---|---|---|---|
+| 2 × 8, 16 | 0 | 0 | −3 | −2 | +1 |
+| 2 × 2, 16 | | −1 | −2 | | −5 |
+| 8 × 4, 64 | −3 | −6 | −4 | +1 | |
+
+No frame is lent at 8 KiB, so that column is noise. Outboxes are now used only on processors with AVX-512. That rule rests on two machines, whose kernels may differ too. Reno was not timed by itself on the Zen 3.
+
 ## Why it is safe
 
 `sendfile` returns while the kernel still reads the pages, and an acknowledgement does not end that: on one machine the receiver's queue holds the very same pages. The earlier `vmsplice` needed one more round for this.

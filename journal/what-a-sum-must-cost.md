@@ -64,3 +64,25 @@ Where a variant makes the very same plan, as eight owners do from 64 KiB up, the
 |---|---|---|---|
 | Stripes of 2 KiB, so that each is one packet | +1 | +2 | −1 |
 | Stripes of 16 KiB | +10 | +15 | −3 |
+
+We also guessed that waiters slow the workers on their sibling hyperthreads. Gentler waiting gained nothing:
+
+| 8 hosts of 4 cores, KiB | 8 | 32 | 64 | 128 |
+|---|---|---|---|---|
+| Yielding only to a member who is awaited | −3 | +2 | 0 | +2 |
+| 24 pauses between looks | −2 | +4 | −1 | +6 |
+| Both | +4 | +6 | +1 | +8 |
+| Followers that sleep | +5 | +7 | +7 | +8 |
+
+## Where that leaves `serve`
+
+2c25edaf on a quiet Zen 3, with rewritten inputs. Cells are p50 and p99 in ms; steps a second; and cores. Each is one run. Intel's last two lasted 3 s, on other inputs.
+
+| Hosts × cores | Oarlock | Intel MPI |
+|---|---|---|
+| 2 × 8, 750 steps | 9.8, 26.4; 96; 16.2 | 8.8, 22.0; 126; 17 |
+| 2 × 8, 375 steps | 8.3, 21.4; 126; 16.3 | 8.1, 19.1; 144; 17 |
+| 2 × 2, 750 steps | 16.3, 56.4; 58; 2.6 | Falls behind; 35 and 39 in two settings; 4.8 |
+| 8 × 4, 64 workers | Falls behind; 23; 31.7 | Falls behind; 27; 31.9 |
+
+No target is met. That processor runs OpenSSL's older AES code, and sums of 64 workers are bound by frames and by memory. The controller also shares their cores, and each of its turns holds up all 64.

@@ -28,7 +28,7 @@ from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socke
 from oarlock._io.chunks import narrow
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello, OwnerIsAway, dial, split_address
-from oarlock._native import Outbox
+from oarlock._native import Outbox, outboxes_pay
 from oarlock._os.memfd import reach, sparse_file
 from oarlock._os.pages import map_file
 from oarlock._os.tcp_info import quiet_ns, tcp_info
@@ -275,7 +275,7 @@ class LinkTable:
             self._fds[peer] = connection.read_fd, connection.write_fd
             self.rows[peer, 4] = id(connection.tls) if connection.tls else 0
             self._connections.append(connection)
-            if connection.tls and len(self._outboxes) < _MOST_OUTBOXES:
+            if connection.tls and outboxes_pay() and len(self._outboxes) < _MOST_OUTBOXES:
                 with contextlib.suppress(OSError, MemoryError):  # Without one, its frames are copied.
                     self.rows[peer, 5] = id(self._new_outbox())
             self._health.words[HAS_LINKS] = 1

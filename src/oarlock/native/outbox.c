@@ -69,4 +69,12 @@ static void destroy(Outbox *self) {
 
 static PyTypeObject OutboxType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._native.Outbox", sizeof(Outbox),
                                   .tp_new = create, .tp_dealloc = (destructor)destroy};
-ON_IMPORT(module) { return PyModule_AddType(module, &OutboxType); }
+
+/* Outboxes took 6 to 10% off a sum on a Zen 4, and added up to 6% on a Zen 3. So they are off on processors
+   of that age. Turn them on for one where the journal's trial shows a gain. */
+static PyObject *py_outboxes_pay(PyObject *module, ARGUMENTS) { return PyBool_FromLong(crc_bits == 512); }
+
+static PyMethodDef functions[] = {EXPORT(outboxes_pay), {NULL}};
+ON_IMPORT(module) {
+    return PyModule_AddType(module, &OutboxType) || PyModule_AddFunctions(module, functions);
+}
