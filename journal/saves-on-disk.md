@@ -42,3 +42,24 @@ The same check restarted agents on read-only disks. They could not take the lock
 Taking out any one of the six syncs makes it fail.
 The chaos runs of saves empty an agent's folder when it returns. 14 of their seeds also passed with the folders kept.
 `chaos/power_loss.py` is for real machines. With SIGKILL of three agents under load, three runs kept all 276 confirmed values, and brought back none of 258 released ones.
+
+## Speed
+
+The aim is a large save within 1.25 times the slower of its link and a bare write with `fsync`. `benchmarks/saved.py` compares them. These are of one worker and 512 MiB under TLS, on two hosts of **one core each** that share a disk, while other programs kept most of the machine busy. In ms, the median and range of three rounds:
+
+| Link | Copies | Limit | Durable | Ratio | In memory |
+|---|---|---|---|---|---|
+| Unlimited | 1 | 296 (202-330), the write | 245 (220-287) | 0.83 | 195 (126-308) |
+| 2 Gbit/s, unused | 1 | 213 (197-325), the write | 476 (364-551) | 2.2 | 194 (177-328) |
+| Unlimited | 2 | 629 (617-739), both writes | 689 (649-981) | 1.10 | 779 (743-1,308) |
+| 2 Gbit/s | 2 | 2,147, the link | 2,677 (2,481-2,859) | 1.25 | 2,753 (2,699-2,823) |
+
+The first two rows are the same case, so they show the noise. Two further runs, with about 100 runnable threads on the machine's 32 cores, gave 0.96 and 1.8 for one copy, and 1.7 and 5.7 for two.
+
+With two copies the disk hides behind the link: a durable save took no longer than one in memory. What is left is the worker's own copy, about 190 ms on one core, which ends before any write or transfer begins. With one copy and a disk as quick as that core, it doubles the time. Offering chunks as the worker makes them would hide it. **The aim has not been shown on a quiet machine, or with more cores.**
+
+| Small values | 0.8.0 | `durable=False` | Durable |
+|---|---|---|---|
+| Saving 1,000 of 180 KiB, one copy, in ms, three runs | 769, 612, 741 | 809, 679, 655 | 1,404, 1,545, 1,689 |
+
+Two agents with 10,000 values each had them all back 11 s after they were started, on that busy machine. While idle they took 5 to 7 ms of processor time a second, and one with no values took 3.
