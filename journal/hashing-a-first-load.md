@@ -24,3 +24,16 @@ Hashing one shard while another is sent needs no new protocol, but a split by co
 A restart must send nothing again, and before hashing nobody knows whether hosts keep the shard. So the controller asks for a *sketch*: the size, and a digest of 64 KiB from the middle. If any host has one like it, that shard is only hashed. A wrong answer either way costs only time.
 
 A checkpoint's far senders were 8, to bound their copies, against 16 for other values. One host then got half of what a `put` had carried on such links. They are now 16, which has not been timed there.
+
+## Results
+
+Sixteen workers on 4 hosts in network namespaces, with TLS, on a quiet 32-core virtual machine. The file was in the page cache, and half of it was split by columns.
+
+| The file is | Size | Before, one run | After | Limit |
+|---|---|---|---|---|
+| On every host | 16 GiB | 6.4 s | 1.6 to 2.2 s, in three runs | Not measured |
+| Only on the controller | 16 GiB | 31.5 s | 25.8 and 30.0 s | 14.6 s, by bare TCP's rate in a later run |
+| The same, hashed in runs of 8 chunks | 8 GiB | | 11.5 s under a profiler, and 15.2 | 7.3 s |
+
+**The overlap gained little at 10 Gbit/s, because the controller's threads queue for each other.** Its hashers went no faster than its senders. It took 1.2 million page faults, and much of the time for which it held the GIL went on allocating and freeing chunks.
+Readers now lend their buffers out and use them again. On three busy cores that took the faults of a 1 GiB load from over 115,000 to 45,000. Its gain in time has not been measured. Each chunk is still read three times: for damage, for its digest, and to be sent.

@@ -35,3 +35,8 @@ A worker checks a cached shard against its digests, at about 7 GB/s on one core.
 A sealed file cannot be written, so trusting it was tempting. But the manual promises that a damaged cache costs only time, and a restart is the one cure for a page that has gone bad under a running model. Checking beside the warm-up would hide the time, but would show `set_up` bytes that nobody had checked. Neither was built.
 
 The search for holders waited a second for the host that had just been lost. It now ends 0.1 s after the latest answer, if every shard has a source by then.
+
+## Results
+
+Sixteen workers with 1 GiB each, on 4 hosts in network namespaces with TLS, on a quiet 32-core virtual machine, with a warm-up of 0.1 s. From a killed worker to the next correct step took 0.65 to 0.74 s in five runs, against 4.0 and 4.5 before. Of that, 0.3 s is the start, and 0.3 s the check above.
+After a silent host, its 4 GiB reached a spare from the controller in 4.9 and 5.3 s, where 10 Gbit/s would take 3.4. With [fewer hand-overs](hashing-a-first-load.md) and half the size, one run took 1.3 times as long as bare TCP.

@@ -14,6 +14,9 @@ A reader now puts each announced chunk at a random place in its queue, so that a
 
 Twelve separate sessions on links of 0.2 Gbit/s first sent 2.6 copies, in 3.6 times one link's time. Each was [sending before it had a name](hashing-a-first-load.md), and each then tried the controller's link against its neighbours. With one session doing each of those, it was 1.1 copies and 2.3 times. The two changes were not timed apart.
 
+On a quiet 32-core machine, 16 replicas of 512 MiB at 1 Gbit/s then took 3.2 to 3.4 times one link's time, and the controller used a whole core throughout. Every session searched every host, each dial takes the GIL for its handshakes, and 200 resting senders looked for work 50 times a second.
+Now one session searches for all, a crowd starts fewer senders, and more idle connections stay open. Together those gave 2.2, 2.4 and 2.7 times, from making the supervisor until all serve. One copy left the controller.
+
 ## Restores
 
 What `set_up` or an update restores goes the same way first, with the holders as sources. Whatever is left is read as before.

@@ -126,3 +126,17 @@ def test_any_range_of_a_slice_is_that_range_of_the_array(tmp_path_factory, data)
 def test_a_split_that_cannot_be_right_is_refused(tmp_path, split, text):
     with pytest.raises((ValueError, TypeError), match=text):
         loaded(tmp_path, {"w": np.arange(12)}, {"w": Split(**split)}, 3)
+
+
+def test_a_readers_room_is_used_again_only_once_no_view_of_it_is_left(tmp_path):
+    values = np.arange(1 << 20, dtype="int32")
+    save_file({"w": values}, tmp_path / "model.safetensors")
+    reader = SliceReader(shares_of(tmp_path, None, [0])[0][0]().slices["w"])
+    kept, dropped = reader.read(0, 1 << 20)[8:16], reader.read(0, 1 << 20)
+    address = np.asarray(dropped).ctypes.data
+    del dropped
+    later = [reader.read(at << 20, at + 1 << 20) for at in (1, 2)]
+    assert np.asarray(later[0]).ctypes.data == address
+    assert [kept, *later] == [
+        values[a:b].tobytes() for a, b in ((2, 4), (1 << 18, 2 << 18), (2 << 18, 3 << 18))
+    ]

@@ -10,15 +10,23 @@ import math
 import os
 import sys
 from array import array
+from collections import deque
 from collections.abc import Callable, Mapping
+from functools import partial
+from weakref import WeakValueDictionary
 
 import numpy as np
 from msgspec import Struct
 
 from oarlock._codec.tensors import dtype_named
 from oarlock._codec.values import LazyArray, bytes_of
+from oarlock._compat.finalizers import native_method
 from oarlock._native import read_runs
 from oarlock._os.limits import exhaustion
+
+_ROOM_BYTES = (2 << 20) + 64
+"""For a chunk, and the items that it cuts."""
+_spares = WeakValueDictionary[None, deque[np.ndarray]]()
 
 
 class FileVersion(Struct, frozen=True, array_like=True):
@@ -51,6 +59,28 @@ class TensorSlice(Struct, frozen=True, array_like=True):
         return os.fsdecode(self.encoded_path)
 
 
+class _Loan:
+    """Gives its room back when the last view of it goes. The spares last only while some room is lent."""
+
+    __del__ = native_method("_give_back")
+
+    def __init__(self, spares: deque[np.ndarray], room: np.ndarray) -> None:
+        self._give_back = partial(spares.append, room)
+        self.__array_interface__ = room.__array_interface__
+
+
+def _room(size_bytes: int) -> np.ndarray:
+    """Threads that each allocate and free a chunk at a time would queue for the GIL and the address space."""
+    if not _ROOM_BYTES // 8 <= size_bytes <= _ROOM_BYTES:
+        return np.empty(size_bytes, np.uint8)
+    spares = _spares.setdefault(None, deque())
+    try:
+        room = spares.pop()
+    except IndexError:
+        room = np.empty(_ROOM_BYTES, np.uint8)
+    return np.asarray(_Loan(spares, room))[:size_bytes]
+
+
 class SliceReader(LazyArray):
     """Seen from its axis, the tensor is a matrix, and the slice takes the same runs from each row."""
 
@@ -80,7 +110,7 @@ class SliceReader(LazyArray):
     def _read(self, start: int, stop: int) -> memoryview:
         part, item_bytes = self._part, self.dtype.itemsize
         first = start // item_bytes
-        items = np.empty(-(-stop // item_bytes) - first, self._stored)
+        items = _room((-(-stop // item_bytes) - first) * self._stored.itemsize).view(self._stored)
         row, skipped_bytes = divmod(first * self._stored.itemsize, self._row_bytes)
         row_offset = part.offset + row * self._stride_bytes
         found = read_runs(
