@@ -162,15 +162,16 @@ def test_a_retry_with_a_lost_tag_is_refused_only_once():
         assert got == [REFUSED, 1]
 
 
+@pytest.mark.parametrize(("recovers", "gap"), [(1, 1), (2, 2)])
 @pytest.mark.parametrize("earlier", [0, 3], ids=["a first message", "by a route"])
-def test_a_recover_after_a_bare_stage_that_raised_leaves_no_recv_waiting(earlier):
+def test_a_recover_after_a_bare_stage_that_raised_leaves_no_recv_waiting(earlier, recovers, gap):
     with oarlock.Session(2, stall_timeout_s=2) as session:
         for tag in range(1, earlier + 1):
             assert session.call(exchange, np.array(1), tag).get(1) == 1
         assert outcome(session.on(0).call(int, "x")) == "ValueError"
-        for _ in range(2):
+        for _ in range(recovers):
             session.recover()
-        assert outcome(session.on(1).call(receive, 5)) == REFUSED
+        assert outcome(session.on(1).call(receive, earlier + gap)) == REFUSED
         session.recover()
         assert session.call(exchange, np.array(2), 6).get(1) == 2
 

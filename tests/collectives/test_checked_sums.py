@@ -60,8 +60,9 @@ def test_any_bits_add_up_alike_in_any_floating_point_mode(dtype, count, items, f
 
 @pytest.mark.parametrize("dtype", TYPES)
 @pytest.mark.parametrize("count", [3, 4], ids=["two passes", "one pass"])
-def test_every_damaged_byte_is_refused(dtype, count):
-    rows = any_bits(count, 300, dtype)
+@pytest.mark.parametrize("items", [75, 300], ids=["an odd tail", "the widest tile"])
+def test_every_damaged_byte_is_refused(dtype, count, items):
+    rows = any_bits(count, items, dtype)
     node, add, out = posted(rows)
     for member in range(1, count):
         start = node.slots.tobytes().index(rows[member].tobytes())

@@ -115,9 +115,9 @@ def test_a_failed_stages_task_shifts_no_pipeline(fail):
         assert first.call(lambda s: fail(later(s, oarlock.send, "bad", 1)), state).fetch().exception()
         session.recover()
         with session.step():
-            first.send(stage, state)
+            sent = first.call(stage, state)
             answer = session.on(1).call(oarlock.recv, 0)
-        assert answer.get() == "good"
+        assert (sent.get(), answer.get()) == (None, "good")
 
 
 def test_a_failed_stages_thread_shifts_no_pipeline():
@@ -137,9 +137,9 @@ def test_a_failed_stages_thread_shifts_no_pipeline():
         assert first.call(fail, state).fetch().exception()
         session.recover()
         with session.step():
-            first.send(stage, state)
+            sent = first.call(stage, state)
             answer = session.on(1).call(oarlock.recv, 0)
-        assert answer.get() == "good"
+        assert (sent.get(), answer.get()) == (None, "good")
 
 
 def test_a_lasting_sender_may_come_from_a_stage_that_failed():
@@ -158,9 +158,9 @@ def test_a_lasting_sender_may_come_from_a_stage_that_failed():
         assert first.call(fail, state).fetch().exception()
         session.recover()
         with session.step():
-            first.send(stage, state)
+            sent = first.call(stage, state)
             answer = session.on(1).call(oarlock.recv, 0)
-        assert answer.get() == "good"
+        assert (sent.get(), answer.get()) == (None, "good")
 
 
 def test_a_failed_commands_task_may_finish_its_other_work(tmp_path):

@@ -245,7 +245,7 @@ def test_aio_calls_keep_to_the_lines_limit_while_a_step_is_open(gate):
             between.set()
             while not session._queue.gate.line.full_at_s > 0:
                 await asyncio.sleep(0.01)
-            held_back = [each for each in others if not each.done()]
+            _, held_back = await asyncio.wait(others, timeout=2)
             gate.open()
         await asyncio.gather(*others)
         return held_back

@@ -34,14 +34,16 @@ def test_saves_around_a_sum_come_between_no_stages(is_aio):
         assert session.restore(issuing.result()[2].result()).gather() == [1, 1]
 
 
-def test_a_stage_is_not_stuck_behind_a_save_that_waits_for_declared_work():
-    with oarlock.Session(2) as session:
+@pytest.mark.parametrize("is_between", [False, True], ids=["ahead of the stages", "between them"])
+def test_a_stage_is_not_stuck_behind_a_save_that_waits_for_declared_work(is_between):
+    with oarlock.Session(2) as session, ThreadPoolExecutor(1) as pool:
         bulk, value = session.stream(depth=1), session.put(1)
         with session.busy(60):
             bulk.send(time.sleep, 9)
         with session.step():
-            saved = bulk.save(value)
+            saved = None if is_between else bulk.save(value)
             first_stage(session)
+            saved = saved or pool.submit(bulk.save, value).result(60)
             answer = last_stage(session)
         assert answer.get() == 1 << 21 and saved.result()
 

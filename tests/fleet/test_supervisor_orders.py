@@ -154,10 +154,10 @@ class World:
         trouble = [self.fail_update, self.fail_run, self.kill, self.eject, self.refuse_second]
         trouble += [self.drain, self.silence, self.resize, self.replace]
         for event in self.rng.choices(
-            [*progress, self.end_run, self.enter, self.update] * 6 + trouble, k=200
+            [*progress, self.end_run, self.enter, self.update] * 6 + trouble, k=300
         ):
             self.step(event)
-        for event in progress * 50:
+        for event in progress * 40:
             self.step(event)
         roster = self.roster
         assert not (self.rollout or roster.missing) and len(roster.open) == roster.replicas_wanted

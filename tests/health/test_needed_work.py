@@ -20,12 +20,14 @@ from tests.support.steps import slow_step
 
 
 @pytest.mark.long
-def test_a_rank_that_others_wait_for_may_get_its_command_slowly():
-    with proxied_session(stall_timeout_s=2) as (session, proxy), slow_step():
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_rank_that_others_wait_for_may_get_its_command_slowly(is_whole):
+    with proxied_session(stall_timeout_s=2) as (session, proxy):
         rig.works(session)
-        size = session.on(0).call(lambda: len(oarlock.recv(2))).fetch()
-        proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
-        session.on(2).send(oarlock.send, bytes(900_000), 0)
+        with session.step() if is_whole else slow_step():
+            size = session.on(0).call(lambda: len(oarlock.recv(2))).fetch()
+            proxy.crawl(rig.PROMISE_S, bytes_per_s=50_000)
+            session.on(2).send(oarlock.send, bytes(900_000), 0)
         assert size.result() == 900_000
 
 

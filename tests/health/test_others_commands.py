@@ -63,12 +63,13 @@ def test_a_ranks_own_work_among_them_is_progress(work):
 
 
 @pytest.mark.parametrize(("size_bytes", "ahead"), [(900_000, 18), (32 << 20, 0)], ids=["queue", "staging"])
-def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead):
+@pytest.mark.parametrize("is_whole", [False, True], ids=["the recv waits from its call", "issued whole"])
+def test_a_send_may_wait_behind_another_ranks_full_queue(size_bytes, ahead, is_whole):
     def nap(index, _):
         time.sleep(0.5 * (index < 18))
 
     with oarlock.Session(3, stall_timeout_s=4) as session:
-        with session.step():
+        with session.step() if is_whole else slow_step():
             for index in range(ahead + 16):
                 if index == ahead:
                     answer = session.on(1).call(oarlock.recv, 0).fetch()
@@ -109,6 +110,16 @@ def test_a_send_may_wait_for_room_behind_a_busy_rank_and_no_longer(is_answered):
             session.on(0).send(oarlock.send, "value", 1)
         concurrent.futures.wait([answer], PROMISE_S)
     assert answer.result(0) == "value" if is_answered else answer.exception(0).rank == 0
+
+
+def test_a_whole_step_may_wait_for_room_behind_a_busy_rank():
+    with oarlock.Session(3, stall_timeout_s=4) as session:
+        with session.step():
+            answer = session.on(1).call(oarlock.recv, 0)
+            for seconds in (7, 0, 0):
+                session.on(2).send(nap_in_busy, seconds, bytes(40 << 20))
+            session.on(0).send(oarlock.send, "value", 1)
+        assert answer.get() == "value" and not session.sync()
 
 
 def test_a_busy_ranks_backlog_that_blocks_nobody_hides_no_recv_that_will_never_be_answered():

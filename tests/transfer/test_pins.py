@@ -126,7 +126,7 @@ def test_changes_beside_the_pinned_files_change_nothing(session, run, tmp_path, 
     assert 2 in versions(session.load_checkpoint(folder))
 
 
-@pytest.mark.parametrize(("size", "keep"), [(SMALL, None), (SMALL, False), (LARGE, None), (LARGE, True)])
+@pytest.mark.parametrize(("size", "keep"), [*itertools.product([SMALL, LARGE], [None, True]), (SMALL, False)])
 def test_a_file_that_is_rewritten_in_place_changes_no_kept_load(session, run, tmp_path, size, keep):
     load = partial(run, session.load_checkpoint, write(tmp_path, 1, size), {"*": 0}, keep=keep)
     load()
@@ -136,13 +136,15 @@ def test_a_file_that_is_rewritten_in_place_changes_no_kept_load(session, run, tm
 
 def test_a_file_that_is_rewritten_in_place_is_refused_if_no_host_keeps_its_bytes(session, run, tmp_path):
     load = partial(run, session.load_checkpoint, write(tmp_path, 11, LARGE), {"*": 0}, keep=False)
+    pinned = [11] * (LARGE - 1) + [12]  # Or a shard with the same bytes could stand in for the last one.
+    rewrite(tmp_path / "b11.safetensors", pinned)
     load()
-    rewrite(tmp_path / "b11.safetensors", [2] + [11] * (LARGE - 2) + [2])
+    rewrite(tmp_path / "b11.safetensors", [11] * (LARGE - 1) + [2])
     for progress in None, max:
         with pytest.raises(ValueError, match=REMEDY):
             load(progress=progress)
-    rewrite(tmp_path / "b11.safetensors", [11] * LARGE)
-    assert versions(load()) == versions(load(progress=max)) == {11}
+    rewrite(tmp_path / "b11.safetensors", pinned)
+    assert versions(load()) == versions(load(progress=max)) == {11, 12}
 
 
 def test_ranks_may_not_trade_shards_nor_paths_their_bytes(session, run, tmp_path):
@@ -156,6 +158,19 @@ def test_ranks_may_not_trade_shards_nor_paths_their_bytes(session, run, tmp_path
             rewrite(tmp_path / f"{name}.safetensors", np.repeat(values, LARGE // 2))
         with contextlib.nullcontext() if contents[0][0] == 1 else pytest.raises(ValueError, match=REMEDY):
             run(load)
+
+
+def test_small_shards_that_trade_places_on_disk_keep_their_pinned_ones(session, run, tmp_path):
+    def load():
+        loaded = [session.load_checkpoint(tmp_path / f"{name}.safetensors", {"a": 0}) for name in names]
+        return [[share["a"].tolist() for share in each.gather()] for each in loaded]
+
+    write(write(tmp_path, 1), 2)
+    names = "a1", "a2"
+    for contents in ([1, 1, 2, 2], [3] * 4), ([2, 2, 1, 1], [3] * 4), ([3] * 4, [1, 1, 2, 2]):
+        for name, values in zip(names, contents, strict=True):
+            rewrite(tmp_path / f"{name}.safetensors", values)
+        assert run(load) == [[[1, 1], [2, 2]], [[3, 3], [3, 3]]]
 
 
 def test_a_path_that_gave_two_things_in_one_run_is_read_again_in_the_next(session, run, tmp_path):
