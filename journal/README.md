@@ -906,3 +906,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A step is issued whole](steps-are-issued-whole.md) | One native call numbers it as its block ends, so nothing waits for an open step. |
 | [One thread reads for all sessions](one-thread-for-io.md) | With native steps and fetches, and a watcher for a tenant that blocks it |
 | [Saves across a real loss of power](a-real-loss-of-power.md) | Three hosts drop their unsynced writes at once |
+| [A review of the tests that changed with whole steps](tests-that-changed-with-whole-steps.md) | What they had lost, and what their old workloads found |
