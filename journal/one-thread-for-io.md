@@ -24,7 +24,8 @@ A request, written with `use`, `step`, a depth and `aio`, made 184 Python calls.
 | With a depth of 2, before | 960 to 1,040 | 580 to 710 |
 | With a depth of 2, now | 1,080 to 1,490 | 2,920 to 4,210 |
 
-From threads, 32 replicas went from 590 to 850 up to 1,710 to 2,480. The gain over the first row includes other changes of the same day, to links, relays and `use`.
+On a quiet host, one replica went from 1,770 to 1,900 up to 5,180 to 7,170, and 32 from 760 to 840 up to 3,800 to 3,920. Their p99 fell from 160 ms to between 27 and 50.
+From threads, on the busy host, 32 replicas went from 590 to 850 up to 1,710 to 2,480. The gain over the first row includes other changes of the same day, to links, relays and `use`.
 So the target of 10,000 is missed, and 32 replicas carry half of one's rate, not 80%. The shared thread was the smallest of the three gains, which was not our guess.
 
 - A request still makes 88 Python calls on its own thread, 19 of them in `use` and 8 in asyncio, and about 15 on the reader's. With 32 replicas, 70% of that thread's time is the interpreter and 15% the write.

@@ -53,3 +53,5 @@ So the first tagged `recv` from that rank is refused after half of the stall lim
 
 - That few programs wait inside a step. No example does, but about 45 tests did, mostly to choose what a worker has done when its next stage comes. Those now use a helper that sends one step's commands slowly.
 - That steps needed no flow control of their own. One test issued them in an open loop, and had been held to about a thousand a second only by their turns.
+  Without those, tasks filled a line with 16,384 commands, and each `get` waited 8 s. Easing that test was the wrong fix, as a model's review pointed out. A task now pauses before its step, in proportion to a moving line's length.
+  A pause at the block's end would have put its fetch behind later steps, and a hard limit would block those that only want to queue or to cancel.

@@ -195,6 +195,8 @@ class Held:
     """The second is set if any call has inputs, a push or variables."""
     unit: Unit | None = None
     """Has its deadline, if there is one."""
+    paused_s = 0.0
+    """What it has spent of its deadline before it began."""
     place: object = None
     quiet_ticks = thread = 0
 
@@ -309,6 +311,7 @@ class Held:
         gate, own, timeout_s = self.queue.gate, ticket.get(), self.queue.timeout_s()
         waited_s = gate.waited_s(prepared.waiting_since_s) if gate else 0
         expiry_s = (own.called_s if own else prepared.waiting_since_s or time.monotonic()) + timeout_s
+        expiry_s -= self.paused_s
         unit.has_waited |= waited_s > 0
         if expiry_s < unit.expiry_s:
             unit.expiry_s, unit.timeout_s = expiry_s, timeout_s
