@@ -23,5 +23,5 @@ A wrong guess: a change of only the last item was not refused, which looked like
   waits 8 s. 200 swaps took 0.4 s before, and now 50 take 12 s. Nothing is wrong or stuck, but the old workload times out.
 - **A known issue was removed too early.** A holder that takes 0.9 s over each answer and then stalls gives `Unavailable` after 10.2 to 11.1 s. Its row is back.
 - **A pause of 4 s has a new exception:** one during an outage of over 3 s. By reading, a link between workers could survive that before. It was not run.
-- **The promise of 4.5 s is tested at 3.6 s.** Only `benchmarks.flap` tries the whole length.
+- **The promise of 4.5 s is tested at 3.6 s.** Its three cases also passed once at 4.5 s.
 - **Four in ten of the fault runs of updates now have shadows,** so an old seed may not replay its old layout.
