@@ -17,10 +17,10 @@ and those to the promises and known issues. Most replacements are as strict, or 
 
 A wrong guess: a change of only the last item was not refused, which looked like a hole. The load had the pinned bytes, since the test's shards were all alike. They now differ.
 
-## Open
+## Found
 
-- **Steps have lost their back-pressure.** The test of bare swaps between steps passes only since its askers keep to 20 open steps. Without that, at a depth of 2, the line fills to 16,384 commands and each fetch
-  waits 8 s. 200 swaps took 0.4 s before, and now 50 take 12 s. Nothing is wrong or stuck, but the old workload times out.
+- **Steps had lost their back-pressure.** The test of bare swaps between steps passed only since its askers kept to 20 open steps. Without that, at a depth of 2, the line filled to 16,384 commands and each fetch
+  waited 8 s. 200 swaps took 0.4 s before, and then 50 took 12 s. [That is fixed](steps-are-issued-whole.md): they take 0.3 s, and the test has its old workload.
 - **A known issue was removed too early.** A holder that takes 0.9 s over each answer and then stalls gives `Unavailable` after 10.2 to 11.1 s. Its row is back.
 - **A pause of 4 s has a new exception:** one during an outage of over 3 s. By reading, a link between workers could survive that before. It was not run.
 - **The promise of 4.5 s is tested at 3.6 s.** Its three cases also passed once at 4.5 s.
