@@ -217,11 +217,11 @@ class Alarm(Exception):
     pass
 
 
-@pytest.mark.parametrize("where", ["_check", "read_body", "leave_exchange", "load"])
+@pytest.mark.parametrize("where", ["Judge.check", "read_body", "leave_exchange", "load"])
 def test_a_recv_that_a_signal_handler_breaks_off_never_drops_its_message(where):
     def receive():
         def profile(frame, event, _):
-            if event == "call" and frame.f_code.co_name == where:
+            if event == "call" and where in (frame.f_code.co_name, frame.f_code.co_qualname):
                 signal.raise_signal(signal.SIGUSR1)
 
         signal.signal(signal.SIGUSR1, raise_alarm)
