@@ -907,3 +907,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [One thread reads for all sessions](one-thread-for-io.md) | With native steps and fetches, and a watcher for a tenant that blocks it |
 | [Saves across a real loss of power](a-real-loss-of-power.md) | Three hosts drop their unsynced writes at once |
 | [A review of the tests that changed with whole steps](tests-that-changed-with-whole-steps.md) | What they had lost, and what their old workloads found |
+| [A damaged renewal blamed the controller](a-damaged-renewal-blamed-the-controller.md) | The agent took any loss of that connection for its death. |

@@ -16,7 +16,7 @@ import oarlock
 from oarlock._io.handshake import split_address
 from tests.support import sessions as rig
 from tests.support.fleet import agent, cli, status_of
-from tests.support.processes import part_of
+from tests.support.processes import part_of, until
 from tests.support.proxy import Proxy, proxied_session
 
 MARKER = b"plain-text-marker"
@@ -126,6 +126,14 @@ def test_changed_traffic_ends_the_generation(encrypted):
         proxy.strike("flip", "in", 10)
         with rig.raises_within(rig.PROMISE_S, oarlock.LinkFailed):
             rig.works(session)
+
+
+def test_a_changed_renewal_of_slots_is_blamed_on_the_link(encrypted):
+    with proxied_session() as (session, proxy):
+        proxy.filter = lambda piece, *key: piece[:-1] + bytes([piece[-1] ^ 16 * (key == ("in", 0))])
+        until(lambda: session.ending, rig.PROMISE_S)
+        assert isinstance(session.ending, oarlock.LinkFailed) and session.ending.host == proxy.address
+        assert "damaged data" in str(session.ending)
 
 
 @pytest.mark.long
