@@ -92,6 +92,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Lending pages to a socket](lending-pages-to-a-socket.md) | A sum's frames leave by `sendfile`, and the peer's next collective frees them. |
 | [Packing partial sums without loss](packing-partial-sums.md) | The float32 partial sums of 16-bit floats cross a link in fewer bytes. |
 | [One frame for each pair of hosts, and finer stripes](one-frame-for-each-pair-of-hosts.md) | A host's leaders divide the other hosts among them, and a link's delay chooses one hop or two. |
+| [An all-to-all crosses once for each pair of hosts](all-to-all-through-envoys.md) | Envoys gather small parts, and a model chooses when to go directly. |
 | [Unequal parts use a plan that is cut to fit](plans-cut-to-fit-unequal-parts.md) | `alltoallv` and its like reuse a plan for equal parts. |
 | [A usual message takes one native call](a-message-in-one-native-call.md) | Between neighbours, C moves a message whole or leaves it to the general path. |
 

@@ -1,0 +1,75 @@
+# An all-to-all crosses once for each pair of hosts
+
+**State: built and tested, but not on main.** It missed the freeze, so it is in [a patch](all-to-all-through-envoys.patch). Apply that with `git am -3`, run `make install`, and delete the patch and this paragraph.
+
+## The problem
+
+An all-to-all linked every pair of workers. With 256 workers on 32 hosts, sharing 16 cores, the first call made 32,105 connections in 39 s, and did so again after every fault. The next took 0.27 s.
+So a link costs about 19 ms of a core, and a small frame about 40 µs at its two ends together, whatever its size. The aims were 2 s, 0.1 s and under 2,000 connections.
+
+`alltoallv` had a second cost. Its counts went round by an allgather in which each member has a link to every other host: 3,968 links at that width, and 31 rounds of shared memory.
+
+## The design
+
+Host *a*'s envoy for host *b* is its member (*a* + *b*) mod its size, as in [sums](one-frame-for-each-pair-of-hosts.md). 32 hosts then need 496 links.
+
+1. A member's parts for one host already adjoin. It posts that run, and the envoy lays the host's runs end to end.
+2. The two envoys swap one frame each.
+3. An envoy sorts what came by receiver, and posts a run for each, which lands in the result with one copy.
+
+A host is also its own peer, with no frame, so parts that stay on a host need no path or round of their own. The counts of `alltoallv` take the same links.
+No step is new, so checksums, tags and the blame for a wait are those of sums. Nobody finishes before every member has posted.
+
+| Question | Chosen | Not built |
+|---|---|---|
+| Counts change at every call | One plan over numbered spans. A cumulative sum places them (9 µs), and `place_steps` rewrites the steps, as [`fit_steps`](plans-cut-to-fit-unequal-parts.md) does. | Planning at each call, which makes some 300 steps in Python at 256 workers. Padding, which moves the longest part's size for every pair. |
+| Who sorts | The envoy, by local copies | Receivers that read each part from the slot. Pieces have one stride, so one long part would make many rounds for all. |
+| Which way | A model of each way's busiest member, from counts that all have. A frame counts as 32 KiB, an envoy's byte as 1.5, and the extra passes as 4 frames. | A fixed size: the best one differs tenfold between layouts. Long parts directly and short ones by envoys in one call: runs would no longer adjoin. |
+| A few long parts, as in `gatherv` | If most parts are empty, the direct way has a barrier and skips them, so it links only the pairs with bytes. | |
+
+A run that needs over 32 rounds sends the call directly, which bounds an envoy's scratch memory at 48 MiB. Eight workers or fewer on equal hosts never use envoys.
+
+## Measurements
+
+All are with TLS, on hosts in network namespaces, and every answer was checked.
+
+### On five cores of a busy machine
+
+These had the lowest priority, so only figures of one row compare. One session took the two ways in turns. Each is the median ms of five turns, direct and then by envoys. A star marks the model's choice where it was the slower by over a tenth.
+
+| Hosts × workers | Mean part | Equal parts | Skewed, new at each call |
+|---|---|---|---|
+| 2 × 4 | 64 B | 0.14*, 0.04 | 0.26, 0.25 |
+| | 8 KiB | 0.30*, 0.21 | 0.38, 0.40 |
+| 2 × 8 | 64 B | 0.40, 0.06 | 0.58, 0.40 |
+| | 4 KiB | 0.88*, 0.68 | 0.98, 0.91 |
+| | 16 KiB | 1.36, 1.98 | 1.83, 2.36 |
+| 4 × 4 | 64 B | 0.74, 0.10 | 1.00, 0.56 |
+| | 32 KiB | 2.61, 2.83 | 4.32, 3.35 |
+| | 128 KiB | 10.1, 10.7 | 11.8, 15.1* |
+| 8 × 8 | 64 B | 29, 4.1 | 42, 11 |
+| | 8 KiB | 67, 18 | 71, 37 |
+| | 32 KiB | 151, 68 | 247, 141 |
+| | 64 KiB | 319*, 159 | Past 32 rounds |
+
+The model's constants were guessed before these runs, and not fitted to them. It counts a core for each member, so it leaves envoys too early where members share cores.
+Its 4 frames are right for skewed parts, whose choice costs Python time at each call, and too many for equal ones.
+
+With 256 workers, the first call took 2.1 and 2.8 s, and later ones 0.09 to 0.18 s. There were 857 connections before it, and 1,293 after.
+When one of them was killed in a loop of `alltoallv`, all 255 survivors had an error within 0.62 s. When one was stopped, they had it within 5.4 s. None saw a wrong row. That was one run of each.
+
+`oarlock bench experts` has 16 tokens of 2 KiB on each worker, with 8 picks each. With 64 workers a step took 127 to 211 ms directly, and 34 to 82 by envoys. Intel MPI, which encrypts nothing, had medians of 34, 52 and 54.
+The load changed between those runs, so they show no lead over it. In a profile, about a fifth of the time went on yielding the cores.
+
+## What gained nothing that we could see
+
+At first every host took as many rounds as the busiest. Now each takes what its own runs need. An expert step of 64 workers took 34 to 79 ms before and 43 to 82 after, in two sessions each, which is noise.
+It stays because it only removes waits, and the gain by itself is not known. The counts' new route was not timed by itself either.
+
+## What is left
+
+- **Every member gets all the counts.** At 256 workers that is 512 KiB for each call, and choosing the way takes 255 µs (35 at 64 workers, and 18 at 16). Envoys need only their own blocks' counts.
+- **An expert layer's way back exchanges counts that it already knows.** `alltoallv` has no way to take them, and MPI's has.
+- **Dense, large parts still link every pair,** at the old price for the first such call. The model does not count that price. Envoys that worked in chunks would need no direct way among many hosts.
+- **`allgather` and the data of `allgatherv`** still take a link from each member to each host.
+- The constants have not met a real network. `benchmarks/experts_on_peers.py` has the step for gloo too, but that half has never been run.
