@@ -14,6 +14,7 @@ from safetensors.numpy import save, save_file
 
 import oarlock
 from oarlock._codec.tensor_slices import SliceReader
+from oarlock._controller.transfer import push
 from oarlock._os.extents import unwritten_ranges
 
 MIB = 1 << 20
@@ -44,16 +45,45 @@ def test_progress_can_cancel_a_load_while_it_is_hashed(session, tmp_path, monkey
     reads, read = [], SliceReader.read
 
     def slow_until_cancelled(*arguments):
-        reads.append(time.sleep(0.5))
+        reads.append(None)
+        time.sleep(0.5)
         return read(*arguments)
 
     def cancel(arrived_bytes, total_bytes):
         raise InterruptedError(arrived_bytes, total_bytes > 128 * MIB)
 
     monkeypatch.setattr(SliceReader, "read", slow_until_cancelled)
+    monkeypatch.setattr(push, "LARGE_LOAD_BYTES", 1 << 60)  # Or the workers would hash it, at full speed.
     with pytest.raises(InterruptedError) as caught:
         session.load_checkpoint(tmp_path, progress=cancel)
     assert caught.value.args == (0, True) and len(reads) < 32
+
+
+def test_progress_can_cancel_a_load_while_workers_hash_it(tmp_path):
+    save_file({"w": np.zeros(64 * MIB, "uint8")}, tmp_path / "model.safetensors")
+    began, may_go_on = tmp_path / "began", tmp_path / "may go on"
+
+    def hold_reads():
+        def held(*arguments, read=SliceReader.read):
+            began.touch()
+            while not may_go_on.exists():
+                time.sleep(0.01)
+            return read(*arguments)
+
+        SliceReader.read = held
+
+    def cancel(arrived_bytes, total_bytes):
+        if began.exists():
+            raise InterruptedError(arrived_bytes, total_bytes > 128 * MIB)
+
+    with oarlock.Session(2) as session:
+        session.call(hold_reads).gather()
+        with pytest.raises(InterruptedError) as caught:
+            session.load_checkpoint(tmp_path, progress=cancel)
+        may_go_on.touch()
+        assert caught.value.args == (0, True)
+        weights = session.load_checkpoint(tmp_path)
+        assert session.call(lambda each: len(each["w"]), weights).get() == 64 * MIB
 
 
 def write_sparsely(path, data, skipped=()):
