@@ -14,7 +14,7 @@ from safetensors.numpy import save, save_file
 
 import oarlock
 from oarlock._codec.tensor_slices import SliceReader
-from oarlock._controller.transfer import push
+from oarlock._controller.transfer import push, shard_names
 from oarlock._os.extents import unwritten_ranges
 
 MIB = 1 << 20
@@ -59,7 +59,7 @@ def test_progress_can_cancel_a_load_while_it_is_hashed(session, tmp_path, monkey
     assert caught.value.args == (0, True) and len(reads) < 32
 
 
-def test_progress_can_cancel_a_load_while_workers_hash_it(tmp_path):
+def test_progress_can_cancel_a_load_while_workers_hash_it(tmp_path, monkeypatch):
     save_file({"w": np.zeros(64 * MIB, "uint8")}, tmp_path / "model.safetensors")
     began, may_go_on = tmp_path / "began", tmp_path / "may go on"
 
@@ -78,9 +78,12 @@ def test_progress_can_cancel_a_load_while_workers_hash_it(tmp_path):
 
     with oarlock.Session(2) as session:
         session.call(hold_reads).gather()
-        with pytest.raises(InterruptedError) as caught:
-            session.load_checkpoint(tmp_path, progress=cancel)
-        may_go_on.touch()
+        try:
+            with monkeypatch.context() as patch, pytest.raises(InterruptedError) as caught:
+                patch.setattr(shard_names, "digests_of", lambda *_: pytest.fail("the controller took over"))
+                session.load_checkpoint(tmp_path, progress=cancel)
+        finally:
+            may_go_on.touch()
         assert caught.value.args == (0, True)
         weights = session.load_checkpoint(tmp_path)
         assert session.call(lambda each: len(each["w"]), weights).get() == 64 * MIB
