@@ -33,9 +33,43 @@ A run that needs over 32 rounds sends the call directly, which bounds an envoy's
 
 All are with TLS, on hosts in network namespaces, and every answer was checked.
 
+### On a quiet 32-core EPYC
+
+Three runs each. Equal parts are of 64 bytes. An expert step is that of `oarlock bench experts`: 16 tokens on each worker, with 8 picks each, there and back.
+
+| On 16 cores | First call, s | Later calls, s | Connections | Expert step after the first block, ms |
+|---|---|---|---|---|
+| 256 workers before, on another day | 39 | 0.27 | 32,105 | |
+| **256 workers** | 0.43, 0.57, 0.62 | 0.023-0.033 | 1,293 | 161-296 |
+| **144 workers** | 0.16-0.18 | 0.011-0.018 | 488 | 57-82 |
+
+| Expert step in ms, 64 workers on 8 hosts of 4 cores | Tokens of 2 KiB | 256 bytes |
+|---|---|---|
+| Directly | 16.0, 17.4, 24.2 | 9.3, 9.7, 9.9 |
+| **By envoys** | 8.3, 8.9, 9.6 | 2.6, 3.1, 3.2 |
+| Intel MPI, unencrypted, one run each: sleeping; yielding; sleeping and pinned | 10.8; 11.4; 7.8 | 8.5; 7.8; 13.3 |
+
+The first three aims are met. Twice Intel's speed is met for small tokens, and **missed** for 2 KiB, where its best setting is 6 to 23% quicker. We did not tune its choice of algorithm.
+Envoys save frames, but copy each byte three more times, and a host's busiest envoy carries a whole block. The step at 256 workers is slow for its bytes, and we have not found out why.
+
+Both ways in one session, as median ms of five turns, direct and then by envoys. The first two layouts have a core for each worker. A star marks the model's choice where it was the slower by over a tenth.
+
+| Hosts × workers | Mean part | Equal parts | Skewed, new at each call |
+|---|---|---|---|
+| 2 × 8 | 64 B | 0.21, 0.07 | 0.32, 0.31 |
+| | 1 KiB | 0.23, 0.23 | 0.38, 0.48* |
+| | 4 KiB | 0.33, 0.64 | 0.56, 0.88 |
+| 4 × 8 | 64 B | 0.63, 0.08 | 1.00, 0.41 |
+| | 4 KiB | 1.16, 0.80 | 1.86, 1.29 |
+| | 16 KiB | 2.35, 3.67 | 4.21, 4.73* |
+| 8 × 8, while the machine's host was busy | 64 B | 3.06, 0.33 | 4.17, 0.98 |
+| | 32 KiB | 22.3, 26.7* | 35.4, 30.8 |
+
+So with cores to spare the model stays with envoys a little too long. That costs skewed 1 KiB parts on two hosts a quarter, which a higher price for an envoy's byte would mend.
+
 ### On five cores of a busy machine
 
-These had the lowest priority, so only figures of one row compare. One session took the two ways in turns. Each is the median ms of five turns, direct and then by envoys. A star marks the model's choice where it was the slower by over a tenth.
+These had the lowest priority, so only figures of one row compare. The table is as above.
 
 | Hosts × workers | Mean part | Equal parts | Skewed, new at each call |
 |---|---|---|---|
@@ -58,7 +92,7 @@ Its 4 frames are right for skewed parts, whose choice costs Python time at each 
 With 256 workers, the first call took 2.1 and 2.8 s, and later ones 0.09 to 0.18 s. There were 857 connections before it, and 1,293 after.
 When one of them was killed in a loop of `alltoallv`, all 255 survivors had an error within 0.62 s. When one was stopped, they had it within 5.4 s. None saw a wrong row. That was one run of each.
 
-`oarlock bench experts` has 16 tokens of 2 KiB on each worker, with 8 picks each. With 64 workers a step took 127 to 211 ms directly, and 34 to 82 by envoys. Intel MPI, which encrypts nothing, had medians of 34, 52 and 54.
+With 64 workers an expert step took 127 to 211 ms directly, and 34 to 82 by envoys. Intel MPI, which encrypts nothing, had medians of 34, 52 and 54.
 The load changed between those runs, so they show no lead over it. In a profile, about a fifth of the time went on yielding the cores.
 
 ## What gained nothing that we could see
