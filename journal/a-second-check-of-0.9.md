@@ -60,6 +60,7 @@ Not run: `make vllm`, a shadow under vLLM, the suite on 2 cores, and `disturb sl
 | `test_a_recv_that_a_signal_handler_breaks_off…[_check]` | The function that it aims at was renamed |
 | `test_changed_traffic_ends_the_generation` | [A wrong cause](a-damaged-renewal-blamed-the-controller.md) |
 | `test_progress_can_cancel_a_load_while_it_is_hashed` | It slowed the controller's reads, but workers now hash that load, and once finished before the first report. Each way now has a test. |
+| `test_every_sum_is_of_one_version…[threads]` | [A wrong answer](threads-left-ranks-with-two-versions.md), which is **still open** |
 | The test of a silent host, 1 run in 25; `test_bad_requests…[one key]`; `test_silent_hosts_do_not_keep_copies…`; two of `test_supervised` | A race; a slow acquittal; a wrong ranking; released parts that stayed cached. All were the product's, and are fixed. |
 | `test_a_failed_preparation_costs_no_replica`; chaos seed 1000047 | Probably a race in the test; the order of two injected faults |
 | 22 under the sanitizer | A new assertion about a type |
@@ -67,3 +68,4 @@ Not run: `make vllm`, a shadow under vLLM, the suite on 2 cores, and `disturb sl
 | `test_a_fault_that_would_hit_the_whole_machine_is_refused[cpu-cores]`, `test_512_workers_work`, `test_a_host_that_is_slow_for_the_controller_too…`, `test_a_caller_that_reads_its_own_reply…`, and a sweep of interrupts | Once each, on crowded cores. **Not confirmed.** |
 
 Others failed while their feature was being written, before it was merged. CI's whole script failed both of its runs, for the first three rows and for the sixth.
+The suite and `make upgrade` then ran at fbc563f1, where only that sum's test failed. After its partial fix, only the tests of sending code ran.
