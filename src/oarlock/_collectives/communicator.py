@@ -123,7 +123,7 @@ class Communicator(Runner):
         self._resources, self.ranks, self._suffix = resources, ranks, label and f" in {label}"
         self.health = health = resources.health
         self._identity = f"{health.spec.generation} {ranks}"
-        self._topology = topology = Topology(health.spec, ranks, health.rank)
+        self.topology = topology = Topology(health.spec, ranks, health.rank)
         self._node = resources.memory.node_group(topology.node) if len(topology.node) > 1 else None
         self._borrower = self._node if self._node and self._node.borrows_slots else None
         self._members = [] if len(ranks) == health.size else list(ranks)
@@ -145,9 +145,11 @@ class Communicator(Runner):
         self._schedule(plan)
         return plan
 
-    def rename(self, plan: Plan, what: str) -> Plan:
+    def rename(self, plan: Plan, what: str, scratch_bytes: int = 0) -> Plan:
         """A plan with the very same steps, which must not depend on who leads."""
         ((steps, scratch, _, unlinked),), conditions = plan.schedules.values(), self._resources.conditions[0]
+        if scratch_bytes:
+            scratch = self._resources.scratch(scratch_bytes)
 
         def same_steps(planner: Planner) -> tuple[Step, ...]:
             planner.peers, planner.scratch_bytes = unlinked, len(scratch)
@@ -162,7 +164,7 @@ class Communicator(Runner):
 
     def _schedule(self, plan: Plan) -> Schedule:
         resources, conditions = self._resources, self._resources.conditions[0]
-        planner = Planner(self._topology, self._node, resources.links, conditions)
+        planner = Planner(self.topology, self._node, resources.links, conditions)
         steps: list[Step] = []
         for step in plan.make_steps(planner):
             steps.append(step)
@@ -259,10 +261,10 @@ class Communicator(Runner):
             self._show_wait(*self._resources.links.awaited())
         elif outcome in (_Outcome.MISMATCH, _Outcome.LINK_MISMATCH):
             while True:
-                self._show_wait([self._topology.node[culprit] if outcome == _Outcome.MISMATCH else culprit])
+                self._show_wait([self.topology.node[culprit] if outcome == _Outcome.MISMATCH else culprit])
                 time.sleep(SLICE_S)
         elif outcome == _Outcome.CORRUPT:
-            writer = self._topology.node[culprit]
+            writer = self.topology.node[culprit]
             raise CorruptFrame(f"bytes in shared memory from rank {writer} fail their checksum")
         elif outcome == _Outcome.LINK_BROKEN and detail == errno.EFAULT:
             raise OSError(detail, os.strerror(detail))

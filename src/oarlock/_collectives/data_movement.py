@@ -2,7 +2,7 @@
 
 A source is one part, or a part for each member, end to end. So is a result. Parts may differ in size. Members
 of a node pass them through shared memory. A part goes to another node once: straight to its receiver, or to
-one member who passes it on.
+one member who passes it on. An all-to-all of small parts among many members goes as envoys.py plans.
 """
 
 from __future__ import annotations
@@ -32,6 +32,8 @@ class Pattern(NamedTuple):
     to_root: bool = False
     scattered: bool = False
     """The source has a part for each member. Otherwise all receivers get the whole of it."""
+    sparse: bool = False
+    """An empty part takes no frame, and so no link."""
 
 
 BROADCAST = Pattern("broadcast", from_root=True)
@@ -39,6 +41,7 @@ SCATTER = Pattern("scatter", from_root=True, scattered=True)
 GATHER = Pattern("gather", to_root=True)
 ALLGATHER = Pattern("allgather")
 ALLTOALL = Pattern("alltoall", scattered=True)
+SPARSE_ALLTOALL = ALLTOALL._replace(sparse=True)
 
 
 def move_steps(planner: Planner, pattern: Pattern, root: int, sizes: int | np.ndarray) -> Iterator[Step]:
@@ -101,7 +104,7 @@ class _Move:
         # first members send each other a frame in the same exchange, between two rounds in each node.
         rooted = pattern.from_root or pattern.to_root
         with_barrier = rooted and self._longest <= _SMALL_BYTES and len(self._other_nodes) < _FEW_NODES
-        if rooted and not with_barrier:
+        if pattern.sparse or (rooted and not with_barrier):
             yield from barrier_steps(self._planner)
         if pattern is BROADCAST:
             yield from self._down_tree(with_barrier)
@@ -167,8 +170,13 @@ class _Move:
         return start + wait
 
     def _directly(self, start: int, stop: int, with_barrier: bool) -> list[Step]:
+        least = start + 1 if self._pattern.sparse else 0
         sends, receives = (
-            {peer: part.part(start, stop) for peer, part in parts.items() if peer not in self._node}
+            {
+                peer: part.part(start, stop)
+                for peer, part in parts.items()
+                if peer not in self._node and part.size >= least
+            }
             for parts in (self._outgoing, self._incoming)
         )
         return self._exchange(sends, receives, with_barrier)

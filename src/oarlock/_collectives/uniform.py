@@ -5,6 +5,7 @@ Whatever is wrong with one member's own arguments raises before it enters the co
 
 from __future__ import annotations
 
+import functools
 import math
 import operator
 from typing import Any, NamedTuple
@@ -31,9 +32,11 @@ from oarlock._collectives.data_movement import (
     BROADCAST,
     GATHER,
     SCATTER,
+    SPARSE_ALLTOALL,
     Pattern,
     move_steps,
 )
+from oarlock._collectives.envoys import Envoys, has_envoys
 from oarlock._collectives.fills import filled
 from oarlock._collectives.intra_node import SLOT_BYTES
 from oarlock._collectives.kernels import result_type
@@ -154,6 +157,10 @@ class UniformCollectives:
         plan = self._barrier = self._barrier or self._comm.plan("barrier", barrier_steps, recounts=True)
         self._comm.run(plan, _NOTHING, _NOTHING)
 
+    @functools.cached_property
+    def _envoys(self) -> Envoys | None:
+        return Envoys(topology) if has_envoys(topology := self._comm.topology) else None
+
     def _reduction(self, name: str, op: str, dtype: np.dtype, shape: tuple[int, ...]) -> _Call:
         if (call := self._reductions.get(key := (name, op, dtype, shape))) is None:
             count = math.prod(shape)
@@ -169,7 +176,8 @@ class UniformCollectives:
         if (plan := self._for_parts.get(key := (name, rows.dtype, rows.shape[1:], len(counts)))) is None:
             what = f"{name} of rows of {describe(rows.dtype, rows.shape[1:])} of int64 ({len(counts)},)"
             self._budget.make_room(self, 0)
-            plan = self._for_parts[key] = self._comm.plan(what, move_steps, ALLGATHER, 0, 8 * len(counts))
+            how = (self._envoys.allgather_steps,) if self._envoys else (move_steps, ALLGATHER, 0)
+            plan = self._for_parts[key] = self._comm.plan(what, *how, 8 * len(counts))
         self._comm.run(plan, np.array(counts, _INT64), matrix := new_array((self.size, len(counts)), _INT64))
         return matrix
 
@@ -184,19 +192,33 @@ class UniformCollectives:
         comm, source = self._comm, contiguous(rows, self._health.moved)
         row_bytes = math.prod(rows.shape[1:]) * rows.itemsize
         what = f"{name} of parts #{xxh3_64_hexdigest(counts.tobytes(), row_bytes)}"
+        envoys = self._envoys if pattern is ALLTOALL else None
+        if envoys and (passes := envoys.rounds(counts, row_bytes)):
+            plan = self._take_plan(passes, (sum(passes) + self.size // 8) * SLOT_BYTES, envoys.steps, passes)
+            (schedule,) = plan.schedules.values()
+            comm.run(comm.rename(plan, what, envoys.fit(schedule.steps, counts, row_bytes)), source, result)
+            self._for_parts[passes] = plan
+            return None
+        if envoys and 2 * np.count_nonzero(counts) < counts.size:
+            pattern = SPARSE_ALLTOALL
         round_bytes = SLOT_BYTES // (self.size - 1 or 1) & -64 if pattern.scattered else SLOT_BYTES
         rounds = -(-counts.item(counts.argmax()) * row_bytes // round_bytes) or 1
-        if rounds > _MOST_FITTED_ROUNDS:
+        if rounds > _MOST_FITTED_ROUNDS or pattern.sparse:
             return comm.run(comm.plan(what, move_steps, pattern, 0, counts * row_bytes), source, result)
-        # It is taken out meanwhile, so that no other thread can change its steps.
-        if (plan := self._for_parts.pop(key := (pattern.name, rounds), None)) is None:
-            self._budget.make_room(self, rounds * round_bytes * self.size)
-            plan = comm.plan(what, move_steps, pattern, 0, rounds * round_bytes)
+        key, room_bytes = (pattern.name, rounds), rounds * round_bytes
+        plan = self._take_plan(key, room_bytes * self.size, move_steps, pattern, 0, room_bytes)
         (schedule,) = plan.schedules.values()
         sent, received = counts[self.rank], counts[:, self.rank if pattern.scattered else 0]
-        fit_steps(schedule.steps, rounds * round_bytes, row_bytes, sent.tolist(), received.tolist())
+        fit_steps(schedule.steps, room_bytes, row_bytes, sent.tolist(), received.tolist())
         comm.run(comm.rename(plan, what), source, result)
         self._for_parts[key] = plan
+
+    def _take_plan(self, key: tuple[object, ...], size_bytes: int, *how: Any) -> Plan:
+        """One to cut to fit. It is out of `_for_parts` meanwhile, so no other thread can change its steps."""
+        if (plan := self._for_parts.pop(key, None)) is None:
+            self._budget.make_room(self, size_bytes)
+            plan = self._comm.plan("unequal parts", *how)
+        return plan
 
     def _finish_pending(self) -> None:
         """Before any copy of an argument, which a nonblocking collective may still be filling."""
@@ -279,7 +301,11 @@ class UniformCollectives:
         root = self._root(option)
         name += f"(root={root})" if pattern.from_root or pattern.to_root else ""
         what = f"{name} of {describe(dtype, shape)}"
-        plan = comm.plan(what, move_steps, pattern, root, math.prod(row) * dtype.itemsize)
+        part_bytes, envoys = math.prod(row) * dtype.itemsize, self._envoys if pattern is ALLTOALL else None
+        if envoys and (passes := envoys.rounds(np.ones((self.size, self.size), _INT64), part_bytes)):
+            plan = comm.plan(what, envoys.steps, passes, part_bytes)
+        else:
+            plan = comm.plan(what, move_steps, pattern, root, part_bytes)
         is_root = root == self.ranks[self.rank]
         result = row if pattern.from_root else (self.size, *row) if is_root or not pattern.to_root else None
         return _Call(plan, dtype, result, is_root or not pattern.from_root)

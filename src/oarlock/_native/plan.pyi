@@ -20,6 +20,12 @@ def fit_steps(
     It changes the steps, so they must not be running.
     """
 
+def place_steps(steps: tuple[Step, ...], room_bytes: int, spans: object, /) -> None:
+    """As `fit_steps`, but what was planned in the i-th `room_bytes` of any buffer goes to the i-th span.
+
+    `spans` is a contiguous array of int64: their starts, and then their stops.
+    """
+
 def run_steps(
     steps: tuple[Step, ...],
     source: Bytes,

@@ -30,7 +30,7 @@ bool parse_region(Step *step, PyObject *tuple, Region *region) {
         return PyErr_Format(PyExc_ValueError, "%R is not a region", tuple);
     *region = (Region){buffer, start, stop - start};
     if (stop > start) step->reach[buffer] = MAX(step->reach[buffer], (size_t)stop);
-    if (stop == start || buffer == SCRATCH) return true;
+    if (stop == start) return true;
     Planned *grown = PyMem_Realloc(step->planned, (step->planned_count + 1) * sizeof *grown);
     if (!grown) return PyErr_NoMemory();
     (step->planned = grown)[step->planned_count++] = (Planned){region, start, stop - start};
@@ -88,11 +88,37 @@ static PyObject *py_local_step(PyObject *module, ARGUMENTS) {
     return (PyObject *)step;
 }
 
+typedef struct {
+    const uint64_t *starts, *stops;
+    size_t count;
+} Spans;
+
+/* What was planned in a buffer's i-th `room` bytes goes to its i-th span, and is cut short at that one's end.
+ */
+static PyObject *fit(PyObject *steps, size_t room, Spans spans[BUFFERS]) {
+    REQUIRE(PyTuple_Check(steps) && room);
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(steps); i++) {
+        Step *step = (Step *)PyTuple_GET_ITEM(steps, i);
+        REQUIRE(Py_IS_TYPE(step, &StepType));
+        memset(step->reach, 0, sizeof step->reach);
+        for (Planned *each = step->planned; each < step->planned + step->planned_count; each++) {
+            size_t buffer = each->region->buffer, span = each->start / room;
+            REQUIRE(span < spans[buffer].count);
+            size_t end = spans[buffer].stops[span],
+                   start = MIN(spans[buffer].starts[span] + each->start % room, end);
+            *each->region = (Region){buffer, start, MIN(each->size, end - start)};
+            step->reach[buffer] = MAX(step->reach[buffer], end);
+        }
+    }
+    Py_RETURN_NONE;
+}
+
 static PyObject *py_fit_steps(PyObject *module, ARGUMENTS) {
     PyObject *steps, *counts[SCRATCH];
     uint64_t room, row_bytes, rows, edges[SCRATCH][MAX_MEMBERS + 1];
     PARSE("onnoo", &steps, &room, &row_bytes, &counts[SOURCE], &counts[RESULT]);
-    REQUIRE(PyTuple_Check(steps) && room && room <= UINT32_MAX);
+    REQUIRE(room <= UINT32_MAX);
+    Spans spans[BUFFERS] = {0};
     for (int buffer = SOURCE; buffer < SCRATCH; buffer++) {
         REQUIRE(PyList_Check(counts[buffer]) && PyList_GET_SIZE(counts[buffer]) <= MAX_MEMBERS);
         for (Py_ssize_t i = edges[buffer][0] = 0; i < PyList_GET_SIZE(counts[buffer]); i++) {
@@ -100,20 +126,19 @@ static PyObject *py_fit_steps(PyObject *module, ARGUMENTS) {
             REQUIRE(rows != UINT64_MAX && (unsigned __int128)rows * row_bytes <= room);
             edges[buffer][i + 1] = edges[buffer][i] + rows * row_bytes;
         }
+        spans[buffer] = (Spans){edges[buffer], edges[buffer] + 1, PyList_GET_SIZE(counts[buffer])};
     }
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(steps); i++) {
-        Step *step = (Step *)PyTuple_GET_ITEM(steps, i);
-        REQUIRE(Py_IS_TYPE(step, &StepType));
-        step->reach[SOURCE] = step->reach[RESULT] = 0;
-        for (Planned *each = step->planned; each < step->planned + step->planned_count; each++) {
-            size_t buffer = each->region->buffer, part = each->start / room;
-            REQUIRE(part < (size_t)PyList_GET_SIZE(counts[buffer]));
-            size_t end = edges[buffer][part + 1], start = MIN(edges[buffer][part] + each->start % room, end);
-            *each->region = (Region){buffer, start, MIN(each->size, end - start)};
-            step->reach[buffer] = MAX(step->reach[buffer], end);
-        }
-    }
-    Py_RETURN_NONE;
+    return fit(steps, room, spans);
+}
+
+static PyObject *py_place_steps(PyObject *module, ARGUMENTS) {
+    PyObject *steps;
+    uint64_t room;
+    Buffer table = {0};
+    PARSE("onr", &steps, &room, &table);
+    size_t count = table.len / sizeof(uint64_t[2]);
+    Spans all = {table.buf, (uint64_t *)table.buf + count, count};
+    return fit(steps, room, (Spans[]){all, all, all});
 }
 
 int64_t spin_left_ns(Call *call) { return MAX(0, call->spin_ns - call->slices * slice_ns); }
@@ -164,5 +189,6 @@ static PyObject *py_run_steps(PyObject *module, ARGUMENTS) {
     return run_call(steps, buffers, &call, report, "__call__") ? PyBool_FromLong(call.flag) : NULL;
 }
 
-static PyMethodDef functions[] = {EXPORT(local_step), EXPORT(fit_steps), EXPORT(run_steps), {NULL}};
+static PyMethodDef functions[] = {
+    EXPORT(local_step), EXPORT(fit_steps), EXPORT(place_steps), EXPORT(run_steps), {NULL}};
 ON_IMPORT(module) { return PyModule_AddType(module, &StepType) || PyModule_AddFunctions(module, functions); }

@@ -55,7 +55,7 @@ typedef struct Step {
     PyObject_VAR_HEAD Outcome (*advance)(struct Step *, Call *);
     PyObject *owner; /* Kept alive for the step. */
     size_t reach[BUFFERS]; /* The end of its last region in each buffer. */
-    struct Planned *planned; /* Its regions of the source and the result, for `fit_steps`. */
+    struct Planned *planned; /* Its regions, for `fit_steps` and `place_steps`. */
     size_t planned_count;
     _Alignas(16) char arguments[];
 } Step;
