@@ -41,6 +41,9 @@ class Member:
             oarlock.send(x, self.rank + 1)
             oarlock.recv(self.rank + 1, out=out)
 
+    def exchange(self, rows: Array, counts: list[int], due: list[int] | None) -> tuple[Array, list[int]]:
+        return oarlock.alltoallv(rows, counts)
+
     def store(self) -> oarlock.Store:
         return oarlock.store()
 

@@ -11,6 +11,7 @@ import typer
 from . import bare_tcp, measures, oarlock_measures, script_timing
 from .burst import burst
 from .collectives import measure_us
+from .experts import experts
 from .failover import Fault, Service, scattered
 from .failover import failover as run_failover
 from .open_loop import Load
@@ -74,6 +75,7 @@ def serve(
 
 
 app.command()(burst)
+app.command()(experts)
 app.command()(requests)
 app.command()(replicas)
 
