@@ -21,7 +21,7 @@ This covers the first work on speed, recovery and durability, from 76b3c689. It 
 | Outages; a failing replica | None of 324 sessions ended*, but 4 of 30 with a lost carrier; no failure after 2 s* | Met, but for the carrier |
 | A lost domain, and [lost power](a-real-loss-of-power.md) | No value lost. A large save took 0.83 to 5.7 times its limit*. | Its speed is not shown |
 | A restarted controller; large fleets | | Not started |
-| A wide all-to-all | [A patch](all-to-all-through-envoys.md), which is not applied | |
+| A wide all-to-all | [A patch](all-to-all-through-envoys.md), applied later | |
 
 **The weak result is `serve`.** Its way out and back halved, but steps a second did not rise, and spinning between steps costs ten more cores for a twelfth to an eighth of a wait.
 That default needs another look: it was worse beside busy loops, and may be what starves a shadow. [The full-size job](where-the-main-job-goes.md) was measured before this work, and not after.

@@ -1,7 +1,5 @@
 # An all-to-all crosses once for each pair of hosts
 
-**State: built and tested, but not on main.** It missed the freeze, so it is in [a patch](all-to-all-through-envoys.patch). Apply that with `git am -3`, run `make install`, and delete the patch and this paragraph.
-
 ## The problem
 
 An all-to-all linked every pair of workers. With 256 workers on 32 hosts, sharing 16 cores, the first call made 32,105 connections in 39 s, and did so again after every fault. The next took 0.27 s.
