@@ -37,3 +37,7 @@ steps) had medians of 671, 1,120 and 1,252 ms with three settings. So the steps 
 So the cure is in how they coordinate: send while hashing, never hash what hosts hold, fill a link to one receiver, and do not wait for a verdict to prepare the next session.
 
 My wrong guess was that a cluster would show where a step's time goes. One machine with network namespaces does that better.
+
+## After the first speed work
+
+**The question:** did sending while hashing, pins and early replacement bring each phase near its limit at full size, and which is now furthest from it?
