@@ -41,3 +41,22 @@ My wrong guess was that a cluster would show where a step's time goes. One machi
 ## After the first speed work
 
 **The question:** did sending while hashing, pins and early replacement bring each phase near its limit at full size, and which is now furthest from it?
+
+One run of the same job, on as many machines, at 469461b6 with the all-to-all's change. The links drifted: the controller's carried 0.40 GB/s for minutes, and bare TCP to one host 0.15 just after.
+
+| Phase | Took, s | Before | Limit, s | Half / 90% / last host | Hosts | Controller | Waiting for |
+|---|---|---|---|---|---|---|---|
+| Start | 1.5 | 0.78 | About 0.1 | 0.94 / 1.13 / 1.13 | 1 / 5 / 1 / 88 | 4 / 6 / 0 / 82 | Templates, and round trips |
+| Load | 452 | 613 | 344 | 451 / 452 / 452 | 1 / 5 / 0 / 89 | 8 / 22 / 0 / 54 | The controller's link |
+| Worker killed: start | 0.58 | 0.48 | About 0.1 | 0.39 / 0.42 / 0.42 | 4 / 10 / 0 / 84 | 5 / 4 / 0 / 91 | Round trips |
+| Worker killed: load | 0.87 | 36 | 0 | 0.87 / 0.87 / 0.87 | 28 / 4 / 0 / 65 | 7 / 4 / 0 / 89 | Not traced; hosts compute for a third of it |
+| Host silent: start | 1.8 | 6.2 | About 1 | 1.40 / 1.44 / 1.44 | 1 / 3 / 0 / 95 | 2 / 2 / 0 / 96 | A second of silence |
+| Host silent: load | 52 | 168 | 43 | 52 / 52 / 52 | 1 / 4 / 0 / 92 | 6 / 14 / 0 / 80 | The spare's 17 GB, at 0.33 GB/s |
+| **All, with three first steps** | **512** | **826** | **About 390** | | | | |
+
+**The job is now within 1.3 times its limit,** which counts 0.40 GB/s. There is still no tail. The machines' host stole 16% of the controller's time during the first load.
+
+What is left is mostly that load's first 160 s, in which the link carried 0.16 GB/s. The controller's counters show why: it read 415 GB for a file of 137, so each byte three times, and two of those passes
+ran at the start, with half of its cores in the kernel. The file was four times its memory. On a real disk those passes would cost more than they did on holes.
+
+The middle tenth of 30 steps took 700 ms, of which 684 were sums and 16 the way out and back. The slowest took 3,041, of which 1,056 were behind the one before. Those measure the tunnels, as they did before.
