@@ -9,7 +9,7 @@ import pytest
 import oarlock
 from oarlock.bench import fleet_driver
 from oarlock.bench.fleet import session_sizes
-from oarlock.bench.fleet_driver import Failure, Generation, Load, Record
+from oarlock.bench.fleet_records import Failure, Generation, Load, Record
 from oarlock.bench.fleet_summary import Fault, Look, Results, summarize
 from tests.support import sessions as rig
 from tests.support.fleet import cli
@@ -67,26 +67,27 @@ def test_a_skipped_command_is_a_wrong_answer(monkeypatch):
     monkeypatch.setattr(oarlock.Session, "send", lambda *args: args[3] == 0 or send(*args))
     monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
     with oarlock.local_fleet(1, 2) as fleet:
-        record = fleet_driver.drive(Load(1, time.time(), 60, 1000, 100, 1024, 1 << 20), fleet.hosts, 0, 2)
+        [record] = fleet_driver.drive(Load(1, time.time(), 60, 1000, 100, 1024, 1 << 20), fleet.hosts, [0], 2)
     assert (record.wrong_answers, record.failures) == (record.steps - 1, [])
     assert record.wrong_answers
 
 
 def test_the_load_follows_a_session_that_moves(monkeypatch):
-    def drain_and_serve(serving, end, is_serving, serve=fleet_driver._Serving.serve):
+    def drain_and_serve(serving, seat, end, is_serving, serve=fleet_driver._Serving.serve):
         monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
         cli("drain", serving._generation.hosts[0])
-        return serve(serving, end, is_serving)
+        return serve(serving, seat, end, is_serving)
 
     monkeypatch.setattr(fleet_driver._Serving, "serve", drain_and_serve)
     with oarlock.local_fleet(2, 1) as fleet:
-        record = fleet_driver.drive(Load(1, time.time(), 60, 100, 100, 1024, 1 << 20), fleet.hosts, 0, 1)
+        [record] = fleet_driver.drive(Load(1, time.time(), 60, 100, 100, 1024, 1 << 20), fleet.hosts, [0], 1)
     assert [bool(each.left_at) for each in record.generations] == [True, False]
+    assert record.generations[0].left_because.startswith("drain")
     assert (record.wrong_answers, record.failed_steps, record.failures) == (0, 0, [])
 
 
-def serve_for_a_second(serving, end, is_serving, serve=fleet_driver._Serving.serve):
-    return serve(serving, time.monotonic() + 1, is_serving)
+def serve_for_a_second(serving, seat, end, is_serving, serve=fleet_driver._Serving.serve):
+    return serve(serving, seat, time.monotonic() + 1, is_serving)
 
 
 @pytest.mark.parametrize(("host", "passed"), [("lost", True), ("sound", False)])

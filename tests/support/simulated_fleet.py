@@ -15,7 +15,7 @@ from types import SimpleNamespace
 
 import msgspec
 
-from oarlock._controller.placement import hints, host_probe, host_selection, placement, waiting_line
+from oarlock._controller.placement import hints, host_domains, host_probe, host_selection, placement, waiting_line
 from oarlock._controller.placement.fleet_view import FleetView
 from oarlock._controller.placement.reservation import ANSWER_S
 from oarlock._controller.placement.waiting_line import Place, Urgency
@@ -30,7 +30,8 @@ _WAKE_S = 0.03
 
 
 class Host:
-    def __init__(self, capacity):
+    def __init__(self, capacity, domain):
+        self.domain = domain
         self.capacity, self.line, self.board, self.is_lost, self.dials = capacity, [], HintBoard(), False, 0
         self.occupied = 0
         """By sessions that are not simulated."""
@@ -43,6 +44,7 @@ class Host:
 class Controller:
     def __init__(self, name="controller"):
         self.name, self.view, self.busy_until = name, FleetView(), 0
+        self.domains = {}
         self.dials = self.connections = self.most_connections = 0
 
 
@@ -57,6 +59,7 @@ class _Connector:
         if (host := self.fleet.hosts[self.host]).is_lost:
             raise ChannelTimeout(f"{self.host} is silent")
         host.dials += 1
+        self.controller.domains[self.host] = host.domain
         return host
 
     def query(self, hello, *_):
@@ -126,9 +129,26 @@ class _Queue:
         return self._items.popleft()
 
 
+class _OwnDomains:
+    """Those that the running controller has heard of."""
+
+    def __init__(self, fleet):
+        self._fleet = fleet
+
+    def get(self, host, default):
+        return self._fleet.controller.domains.get(host, default)
+
+    def __contains__(self, host):
+        return host in self._fleet.controller.domains
+
+
 class SimulatedFleet:
-    def __init__(self, monkeypatch, seed, hosts=5000, slots=4):
-        self.hosts = {f"10.0.{at // 250}.{at % 250 + 1}:7420": Host(slots) for at in range(hosts)}
+    def __init__(self, monkeypatch, seed, hosts=5000, slots=4, rack=0):
+        """Each `rack` hosts give one domain, as they answer."""
+        self.hosts = {
+            f"10.0.{at // 250}.{at % 250 + 1}:7420": Host(slots, f"rack{at // rack}" if rack else "")
+            for at in range(hosts)
+        }
         self.now, self.chance, self.controller = 0.0, random.Random(seed), None
         self._events, self._numbers, self._errors = [], itertools.count(), []
         self._paused, self._programs, self._names = queue.SimpleQueue(), 0, list(self.hosts)
@@ -144,9 +164,10 @@ class SimulatedFleet:
             "await_room": lambda _reservations, timeout_s, _suffices: self.sleep(timeout_s),
             "load_secret": bytes,
             "Connector": partial(_Connector, self),
+            "last_domains": _OwnDomains(self),
             "Renewer": lambda _: None,
         }
-        for module in (hints, host_probe, host_selection, placement, waiting_line):
+        for module in (hints, host_domains, host_probe, host_selection, placement, waiting_line):
             for name in replacements.keys() & vars(module):
                 monkeypatch.setattr(module, name, replacements[name])
         monkeypatch.setattr(host_probe, "Reservation", _Reservation)

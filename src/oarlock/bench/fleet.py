@@ -1,4 +1,4 @@
-"""`oarlock bench fleet`: many sessions at once, each with a controller process of its own.
+"""`oarlock bench fleet`: many sessions at once, with a controller process for each service.
 
 The sessions' sizes follow from the seed and the options alone, so machines that each run a share of the
 controllers agree on them without talking.
@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -26,12 +27,13 @@ import msgspec
 import typer
 
 import oarlock
-from oarlock._controller.placement.host_list import hosts_in_setting
+from oarlock._controller.placement.host_list import ListedHost, hosts_in_setting
 from oarlock._controller.placement.local_fleet import Fleet
 from oarlock._controller.session import MAX_WORKERS
 from oarlock._io import tls
 
-from .fleet_driver import Load, Record, drive
+from .fleet_driver import drive
+from .fleet_records import Load, Record
 from .fleet_summary import Fault, Look, Results, summarize
 from .meters import Figures, process_tree
 from .options import Hosts
@@ -39,6 +41,7 @@ from .options import Hosts
 SMALLEST, WIDEST = 8, 64
 _STATUS_AT = 0.4, 0.9
 """Shares of the run: before a fault at its middle, and after."""
+_LISTS = "move_reasons", "slowest_steps", "unexplained_errors"
 
 
 def session_sizes(sessions: int, workers: int, seed: int, widest: int = WIDEST) -> list[int]:
@@ -55,10 +58,43 @@ def session_sizes(sessions: int, workers: int, seed: int, widest: int = WIDEST) 
     return sizes
 
 
+def services_of(sizes: Sequence[int], count: int, replicas: int) -> list[list[int]]:
+    """Sessions' indexes, by controller. `count` have `replicas` of one size, the widest that can, and the
+    rest have one."""
+    alike = {size: [at for at, each in enumerate(sizes) if each == size] for size in sorted(set(sizes))}
+    services = []
+    for _ in range(count):
+        if not (enough := [each for each in alike.values() if len(each) >= replicas]):
+            raise ValueError(f"too few sessions are of one size for {count} services of {replicas} replicas")
+        services.append(enough[-1][:replicas])
+        del enough[-1][:replicas]
+    services += [[at] for each in alike.values() for at in each]
+    return sorted(services)
+
+
+def shares_of(services: Sequence[list[int]], machines: int) -> list[list[list[int]]]:
+    """Each machine's services, with about as many sessions on each. The first has session 0."""
+    shares: list[list[list[int]]] = [[] for _ in range(machines)]
+    for service in sorted(services, key=len, reverse=True):
+        min(shares, key=lambda share: sum(map(len, share))).append(service)
+    return sorted(shares, key=lambda share: not any(0 in service for service in share))
+
+
+def _in_racks(fleet: Fleet, size: int) -> Fleet:
+    hosts = [ListedHost(host) for host in fleet.hosts]
+    for at, host in enumerate(hosts):
+        host.domain = f"rack{at // size}"
+    return Fleet([*hosts], fleet.pids)
+
+
 @contextlib.contextmanager
 def _frozen(fleet: Fleet, count: int, at: float, seed: int) -> Iterator[Fault]:
-    """Stops every process of some simulated hosts at a Unix time, as a loss of power would."""
-    lost = random.Random(seed).sample(range(len(fleet.hosts)), count)
+    """Stops every process of some simulated hosts at a Unix time, as a loss of power would, by racks."""
+    racks = defaultdict[object, list[int]](list)
+    for index, host in enumerate(fleet.hosts):
+        racks[getattr(host, "domain", index)].append(index)
+    chosen = random.Random(seed).sample(list(racks.values()), min(count, len(racks)))
+    lost = [index for rack in chosen for index in rack][:count]
     time.sleep(max(0, at - time.time()))
     pids = [pid for index in lost for pid in process_tree(fleet.pids[index])]
 
@@ -68,7 +104,7 @@ def _frozen(fleet: Fleet, count: int, at: float, seed: int) -> Iterator[Fault]:
                 os.kill(pid, number)
 
     try:
-        fault = Fault(time.time(), [fleet.hosts[index] for index in lost])
+        fault = Fault(time.time(), [str(fleet.hosts[index]) for index in lost])
         signal_all(signal.SIGSTOP)
         yield fault
     finally:
@@ -85,20 +121,22 @@ def _time_status(load: Load, hosts: list[str], shares: Sequence[float]) -> list[
             at, command = time.time(), [sys.executable, "-m", "oarlock", "status", "--hosts", file.name]
             text = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
             totals = re.search(r"^hosts up: (\d+) .* sessions: (\d+)$", text, re.MULTILINE)
-            looks.append(Look(at, time.time() - at, *map(int, totals.groups() if totals else ())))
+            looks.append(look := Look(at, time.time() - at, *map(int, totals.groups() if totals else ())))
+            look.short_values = sum(map(int, re.findall(r": (\d+) saved values lack a copy", text)))
     return looks
 
 
 def _run(
-    load: Load, fleet: Fleet, share: dict[int, int], lose: int
+    load: Load, fleet: Fleet, share: list[list[int]], sizes: list[int], lose: int
 ) -> tuple[list[Record], Fault | None, list[Look]]:
-    """`share` has the size of each session to run here. Whoever runs the first also times `status`."""
+    """`share` has the services to run here. Whoever runs the first session also times `status`."""
     with ProcessPoolExecutor(len(share) + 1, multiprocessing.get_context("fork")) as pool:
-        futures = [pool.submit(drive, load, fleet.hosts, *session) for session in share.items()]
-        looks = pool.submit(_time_status, load, fleet.hosts, _STATUS_AT if 0 in share else ())
+        futures = [pool.submit(drive, load, fleet.hosts, service, sizes[service[0]]) for service in share]
+        shares = _STATUS_AT if any(0 in service for service in share) else ()
+        looks = pool.submit(_time_status, load, fleet.hosts, shares)
         halfway = load.start_at + load.duration_s / 2
         with _frozen(fleet, lose, halfway, load.seed) if lose else contextlib.nullcontext() as fault:
-            return [future.result() for future in futures], fault, looks.result()
+            return [record for future in futures for record in future.result()], fault, looks.result()
 
 
 def _read(path: Path) -> list[Results]:
@@ -113,7 +151,7 @@ def _show(figures: Figures, as_json: bool) -> None:
         typer.echo(msgspec.json.encode(figures))
     else:
         figures.pop("records", None)
-        errors = figures.pop("unexplained_errors")
+        errors = [line for name in _LISTS for line in figures.pop(name)]
         for name, value in figures.items():
             typer.echo(f"{name:28}{round(value, 3) if isinstance(value, float) else value}")
         for error in errors:
@@ -139,7 +177,14 @@ def fleet(
     shard_mib: Annotated[int, typer.Option(min=1, help="Size of each worker's kept shard.")] = 8,
     models: Annotated[int, typer.Option(min=1, help="How many models the sessions share.")] = 4,
     seed: Annotated[int | None, typer.Option(min=0, help="Fixes sizes and data. By default, new.")] = None,
-    lose: Annotated[int, typer.Option(min=0, help="Simulated hosts to freeze halfway through.")] = 0,
+    services: Annotated[int, typer.Option(min=0, help="Controllers that have --replicas sessions.")] = 0,
+    replicas: Annotated[int, typer.Option(min=1, help="Sessions in each of those.")] = 8,
+    save_kib: Annotated[int, typer.Option(min=0, help="Size of each worker's saved value, if any.")] = 64,
+    save_every: Annotated[float, typer.Option(min=0, help="Seconds between a session's saves.")] = 10,
+    rack: Annotated[int, typer.Option(min=0, help="Simulated hosts in each domain, if any.")] = 0,
+    lose: Annotated[
+        int, typer.Option(min=0, help="Simulated hosts to freeze halfway through, rack by rack.")
+    ] = 0,
     index: Annotated[
         int | None, typer.Option(min=0, help="Run only this machine's share, and print its records.")
     ] = None,
@@ -169,19 +214,25 @@ def fleet(
         )
     if lose and not (simulated and lose < int(hosts)):
         raise ValueError("--lose needs simulated hosts, and must leave some")
+    if rack and not simulated:
+        raise ValueError("--rack needs simulated hosts: give running agents their --domain")
     if step_kib > shard_mib << 10:
         raise ValueError("a reduction reads a window of the shard, so --step-kib must fit in --shard-mib")
     addresses = [] if simulated else hosts_in_setting(hosts, "--hosts")
     count, seed = len(addresses) or int(hosts), secrets.randbits(32) if seed is None else seed
     sizes = session_sizes(sessions, round(fill * count * slots), seed, widest)
-    share = {each: size for each, size in enumerate(sizes) if index in (None, each * machines // sessions)}
+    share = services_of(sizes, services, replicas)
+    share = share if index is None else shares_of(share, machines)[index]
     with (
         oarlock.local_fleet(count, slots) if simulated else contextlib.nullcontext(Fleet(addresses, [])) as on
     ):
         start_at = start_at or time.time() + 0.01 * len(share)
         traffic = rate, step_ms, step_kib << 10, shard_mib << 20
-        load = Load(seed, start_at, duration, *traffic, models, bool(tls.folder()))
-        results = Results(load, count, count * slots, sizes, *_run(load, on, share, lose))
+        load = Load(
+            seed, start_at, duration, *traffic, models, bool(tls.folder()), save_kib << 10, save_every
+        )
+        named = _in_racks(on, rack) if rack else on
+        results = Results(load, count, count * slots, sizes, *_run(load, named, share, sizes, lose))
     if index is not None:
         return typer.echo(msgspec.json.encode(results))
     _show(summarize([results], None) | {"records": results.records}, as_json)

@@ -8,8 +8,13 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from .fleet_driver import Load, Record
+from .fleet_records import Load, Record
 from .meters import Figures
+
+_MOST_LISTED = 10
+_LIMITS = {"first_serve_s_worst": 30, "fault_to_serving_s_worst": 10, "moves": 0, "unused_set_ups": 0}
+"""No host is slowed on purpose, so a move is needless."""
+_HELD = 0.99
 
 
 class Fault(Struct, frozen=True):
@@ -24,6 +29,7 @@ class Look(Struct):
     took_s: float
     hosts_up: int = 0
     sessions: int = 0
+    short_values: int = 0
 
 
 class Results(Struct):
@@ -97,8 +103,41 @@ def _recovery(hit: list[Record], fault: Fault) -> Figures:
     }
 
 
+def _reasons(records: list[Record], start_at: float) -> Figures:
+    moves = [(record.index, each) for record in records for each in record.generations if each.left_at]
+    steps = [(record.index, each) for record in records for each in record.slow_steps]
+    slowest = {index: each for index, each in sorted(steps, key=lambda pair: pair[1].wait_s)}
+    return {
+        "moves": len(moves),
+        "moves_by_kind": dict(Counter(each.left_because.partition(":")[0] for _, each in moves)),
+        "move_reasons": [
+            f"session {index} moved, {(each.left_at or 0) - start_at:.1f} s: {each.left_because}"
+            for index, each in moves
+        ],
+        "unused_set_ups": sum(record.unused_set_ups for record in records),
+        "slow_steps_by_stage": dict(Counter(each.stage for _, each in steps)),
+        "slowest_steps": [
+            f"session {index}, {each.due_at - start_at:.1f} s: a step took {each.wait_s:.2f} s: "
+            f"{each.detail or each.stage}"
+            for index, each in sorted(slowest.items(), key=lambda pair: -pair[1].wait_s)[:_MOST_LISTED]
+        ],
+    }
+
+
+def _saves(records: list[Record]) -> Figures:
+    confirmed_s = [each for record in records for each in record.saves.confirmed_s]
+    restored_s = [each for record in records for each in record.saves.restored_s]
+    return {
+        "saves": len(confirmed_s),
+        **_spread("save_s", confirmed_s),
+        "restores": len(restored_s),
+        **_spread("restore_s", restored_s),
+        "saved_values_lost": sum(len(record.saves.lost) for record in records),
+    }
+
+
 def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
-    """`passed` is about errors and answers. The rates and times are for the reader to judge."""
+    """`passed` is about errors and answers. Rates, times and moves only add to `targets_missed`."""
     run = parts[0]
     if any((part.load, part.sizes) != (run.load, run.sizes) for part in parts):
         raise ValueError("the results are from different runs: their seeds, start times or settings differ")
@@ -115,6 +154,13 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         f"session {record.index}: {record.failed_steps} steps failed, though no generation ended"
         for record in records
         if record.failed_steps and not record.failures
+    ]
+    unexplained += [
+        f"session {record.index}, {note.at - run.load.start_at:.1f} s: {what}: {note.text}"
+        for record in records
+        for what, notes in (("a value was lost", record.saves.lost), ("a save failed", record.saves.failed))
+        for note in notes
+        if notes is record.saves.lost or not (fault and record in hit and note.at >= fault.at)
     ]
     looks = [look for part in parts for look in part.looks]
     unexplained += [
@@ -146,7 +192,11 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         **_spread("commands_per_s", [record.commands_per_s for record in records], min),
         **_spread("step_p50_ms", [record.step_ms["p50"] for record in records if record.step_ms]),
         **_spread("step_p99_ms", [record.step_ms["p99"] for record in records if record.step_ms]),
-        "moves": sum(bool(each.left_at) for record in records for each in record.generations),
+        **_reasons(records, run.load.start_at),
+        **_saves(records),
+        **_spread(
+            "domains_in_a_session", [each.domains for record in records for each in record.generations]
+        ),
         "steps": sum(record.steps for record in records),
         "steps_lost_to_errors": sum(record.failed_steps for record in records),
         "wrong_answers": sum(record.wrong_answers for record in records),
@@ -156,8 +206,11 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         "status_s": [round(look.took_s, 2) for look in looks],
         "status_hosts_up": [look.hosts_up for look in looks],
         "status_sessions": [look.sessions for look in looks],
+        "status_short_values": [look.short_values for look in looks],
         **(_recovery([each for each in hit if not _served_through(each, fault)], fault) if fault else {}),
         "unexplained_errors": unexplained,
     }
     faults = "sessions_missing", "sessions_never_serving", "wrong_answers", "of_those_not_serving_again"
-    return figures | {"passed": not unexplained and not any(map(figures.get, faults))}
+    missed = [name for name, most in _LIMITS.items() if figures.get(name, 0) > most]
+    missed += ["commands_per_s_worst"] * (figures.get("commands_per_s_worst", 0) < _HELD * run.load.rate - 1)
+    return figures | {"targets_missed": missed, "passed": not (unexplained or any(map(figures.get, faults)))}
