@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import oarlock
-from oarlock.bench import fleet_driver
-from oarlock.bench.fleet import session_sizes
+from oarlock.bench import fleet_driver, fleet_saves, fleet_slow_steps
+from oarlock.bench.fleet import services_of, session_sizes, shares_of
 from oarlock.bench.fleet_records import Failure, Generation, Load, Record
 from oarlock.bench.fleet_summary import Fault, Look, Results, summarize
 from tests.support import sessions as rig
@@ -84,6 +84,44 @@ def test_the_load_follows_a_session_that_moves(monkeypatch):
     assert [bool(each.left_at) for each in record.generations] == [True, False]
     assert record.generations[0].left_because.startswith("drain")
     assert (record.wrong_answers, record.failed_steps, record.failures) == (0, 0, [])
+
+
+def test_services_have_replicas_of_one_size_and_machines_share_them_evenly():
+    services = services_of([8, 16, 8, 16, 8, 8, 24], 2, 2)
+    assert services == [[0, 2], [1, 3], [4], [5], [6]]
+    assert shares_of(services, 2) == [[[0, 2], [4], [6]], [[1, 3], [5]]]
+    with pytest.raises(ValueError, match="too few sessions"):
+        services_of([8, 16], 1, 2)
+
+
+def test_each_replica_of_a_service_gets_its_load_and_its_values_back(monkeypatch):
+    monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
+    with oarlock.local_fleet(3, 1) as fleet:
+        load = Load(1, time.time(), 60, 100, 100, 1024, 1 << 20, save_bytes=1024)
+        records = fleet_driver.drive(load, fleet.hosts, [0, 1, 2], 1)
+    assert sorted(each.hosts[0] for record in records for each in record.generations) == sorted(fleet.hosts)
+    assert all(record.steps > 1 and len(record.saves.restored_s) == 1 for record in records)
+    assert summarize([Results(load, 3, 3, [1, 1, 1], records)], None)["passed"]
+
+
+def test_a_value_that_does_not_come_back_fails_the_run():
+    load, record = Load(1, 0, 60, 0, 1, 8, 8, save_bytes=1024), Record(0, 1, [Generation(["a"], 1, 2, 3)])
+    values = fleet_saves.Values(load, record)
+    with oarlock.Session(1) as session:
+        values.save_if_due(session)
+        values.check(session)
+        assert [each.result() for each in values.release()] == [True]
+        values.check(session)
+    figures = summarize([Results(load, 1, 1, [1], [record])], None)
+    assert (figures["restores"], figures["saved_values_lost"], figures["passed"]) == (1, 1, False)
+
+
+def test_a_slow_step_is_put_down_to_the_stage_and_host_that_took_longest():
+    stamp, step = fleet_slow_steps.Stamp, fleet_slow_steps.SlowStep(10, 3, "")
+    stamps = [stamp(10.2, 12.8, 0), stamp(12.6, 12.7, 2.3)]
+    fleet_slow_steps.explain(fleet_slow_steps._Slow(1, 10, 10.1, 13, step), stamps, ["a", "b"])
+    assert step.stage == "reaching a worker"
+    assert step.detail.endswith("b entered 2.40 s after the first; a worker on b waited 2.30 s for a core")
 
 
 def serve_for_a_second(serving, seat, end, is_serving, serve=fleet_driver._Serving.serve):

@@ -5,7 +5,6 @@ import contextlib
 import pytest
 
 import oarlock
-from oarlock._controller.placement import host_domains
 from oarlock._controller.placement.host_list import read_hosts
 from oarlock._controller.placement.ranking import Candidate, Doubts, Ranking
 from tests.support.fleet import agent, cli, status_of, until
@@ -84,20 +83,11 @@ def test_a_replica_and_its_standby_each_have_a_domain(named_by, tmp_path, patien
 
 @pytest.mark.parametrize("named_by", ["agents", "file"])
 def test_sessions_find_whole_racks_in_a_large_fleet(monkeypatch, tmp_path, named_by):
-    fleet, heard, spans = SimulatedFleet(monkeypatch, 0, hosts=1000), {}, []
+    fleet, spans = SimulatedFleet(monkeypatch, 0, hosts=1000, rack=8 * (named_by == "agents")), []
     racks = {host: f"rack{at // 8}" for at, host in enumerate(fleet.hosts)}
-    monkeypatch.setattr(host_domains, "last_domains", heard)
     if named_by == "file":
         (path := tmp_path / "hosts").write_text("".join(f"{host} domain={racks[host]}\n" for host in racks))
         fleet._names = read_hosts(path)
-    else:
-        dial = fleet._dial
-        monkeypatch.setattr(
-            "oarlock._controller.placement.host_probe.start_thread",
-            lambda name, query, host: dial(
-                name, lambda host: (heard.update({host: racks[host]}), query(host)), host
-            ),
-        )
 
     def place():
         for workers in (32, 16, 8) * 4:

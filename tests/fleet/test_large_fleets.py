@@ -59,6 +59,10 @@ def recover_together(fleet, placements, controllers):
     return fleet.now - began
 
 
+def counts_of(placement):
+    return [node.count for node in placement.nodes]
+
+
 def slots_of(fleet, placements):
     return [
         sum(r.slots for r in each.reservations if not fleet.hosts[r.connector.host].is_lost)
@@ -77,6 +81,30 @@ def test_a_thousand_sessions_start_together_and_replace_two_hundred_lost_hosts(m
     assert all(
         each.most_connections <= size // 4 + 128 for each, size in zip(controllers, SIZES, strict=True)
     )
+
+
+def test_a_wide_session_that_loses_its_whole_domain_keeps_its_layout_after_one_pass(monkeypatch):
+    fleet, controller = SimulatedFleet(monkeypatch, 1, rack=200), Controller()
+    [placement], _ = start_together(fleet, [254], [controller])
+    [domain], layout = {fleet.hosts[node.host].domain for node in placement.nodes}, counts_of(placement)
+    fill(fleet, but=400)
+    for host in fleet.hosts.values():
+        host.is_lost = host.domain == domain
+    controller.dials = 0
+    assert recover_together(fleet, [placement], [controller]) < 5 and controller.dials < 1500
+    assert slots_of(fleet, [placement]) == [254]
+    assert counts_of(placement) == [each.slots for each in placement.reservations] == layout
+
+
+def test_lost_nodes_share_a_host_where_no_others_have_room(monkeypatch):
+    fleet, controller = SimulatedFleet(monkeypatch, 1, hosts=100), Controller()
+    [placement], _ = start_together(fleet, [8], [controller])
+    fill(fleet)
+    for node in placement.nodes:
+        fleet.hosts[node.host].is_lost = True
+    next(host for host in fleet.hosts.values() if not host.is_lost).capacity += 8
+    recover_together(fleet, [placement], [controller])
+    assert (counts_of(placement), slots_of(fleet, [placement])) == ([4, 4], [8])
 
 
 @pytest.mark.parametrize("hosts", [1000, 5000])

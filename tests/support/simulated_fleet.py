@@ -15,7 +15,14 @@ from types import SimpleNamespace
 
 import msgspec
 
-from oarlock._controller.placement import hints, host_domains, host_probe, host_selection, placement, waiting_line
+from oarlock._controller.placement import (
+    hints,
+    host_domains,
+    host_probe,
+    host_selection,
+    placement,
+    waiting_line,
+)
 from oarlock._controller.placement.fleet_view import FleetView
 from oarlock._controller.placement.reservation import ANSWER_S
 from oarlock._controller.placement.waiting_line import Place, Urgency

@@ -43,8 +43,8 @@ class HostProbe:
         self.met_at = 0.0
         """When a host last answered for its first time."""
         self._ever_asked: set[str] = set()
-        self.asked_since_room = math.inf
-        """How many more hosts have been asked since one did so with free slots."""
+        self.asked_since_room, self.least_room = math.inf, 1
+        """How many more hosts have been asked since one did so with that many free slots."""
 
     def ask(self, host: str) -> None:
         if host in self.pending or (host in self.offers and self.offers[host].open):
@@ -124,7 +124,7 @@ class HostProbe:
         self.problems.pop(host, None)
         if host not in self.agents:
             self.met_at = time.monotonic()
-            if answer.free:
+            if answer.free >= self.least_room:
                 self.asked_since_room = 0
         self.capacities[host], self.agents[host] = answer.capacity, answer.connector.agent
         if not answer.draining:

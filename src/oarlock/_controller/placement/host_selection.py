@@ -61,6 +61,7 @@ _random = random.SystemRandom()  # Forked or seeded controllers must not all cho
 
 class SlotSearch:
     """One search for `slots`. With `replacing` they must be on one host, and that host is the best.
+    With `share` they must be so many on each host, and it waits in no line.
 
     Hosts in `suspected` are used only when the others will not do, and waited for only before one that is
     more to blame is used. Slots that are held on a draining host come last of all.
@@ -85,16 +86,18 @@ class SlotSearch:
         starved: Collection[int] = (),
         shared_domains: Mapping[str, int] | None = None,
         workers: int = 0,
+        share: int = 0,
     ) -> None:
         self._hosts = {host: at for at, host in enumerate(hosts)}
         self._caps: dict[str, int] = {host: host.slots for host in hosts if isinstance(host, CappedHost)}
         self._slots, self._suspected, self._replacing = slots, suspected, replacing
-        self._least_share = slots if replacing else 1
+        self._share, self._least_share = share, slots if replacing else share or 1
         self._probe, self._shared, self._beside = (
             HostProbe(secret, name=name, starved=starved),
             shared or {},
             list(beside),
         )
+        self._probe.least_room = self._least_share
         self._domains, self._shared_domains = HostDomains(hosts), shared_domains or {}
         self._homes = {self._domains.of(each.connector.host) for each in self._beside} - {""}
         self._unplaced = workers - sum(each.slots for each in self._beside)
@@ -150,8 +153,11 @@ class SlotSearch:
 
     @property
     def _may_stay(self) -> bool:
-        """In line, after it gives up. To replace one host is only a supervisor's first try."""
-        return self._place.may_stay and not self._replacing
+        """In line, after it gives up. To replace hosts is only a supervisor's first try."""
+        return self._place.may_stay and not (self._replacing or self._share)
+
+    def _may_wait(self, overdue: float) -> bool:
+        return self._may_stay or time.monotonic() < overdue
 
     def _own_offers(self) -> dict[str, Reservation]:
         return {host: each for host, each in self._probe.offers.items() if each not in self._borrowed}
@@ -173,6 +179,7 @@ class SlotSearch:
         for agent, hosts in names.items():
             used = sum(each.slots for each in self._beside if each.connector.agent == agent)
             caps = [max(0, self._caps[host] - used) for host in hosts if host in self._caps]
+            caps += [self._share] if self._share else []
             host = max(hosts, key=precedence)
             capacities[host] = 0 if agent in self._left_out else min([probe.capacities[host], *caps])
         return capacities
@@ -212,7 +219,7 @@ class SlotSearch:
             try:
                 shares = self._search(overdue)
             except FleetFull:
-                if not self._replacing:
+                if not (self._replacing or self._share):
                     self._place.note_room(sum(self._rooms().values()))
                     wanted = self._wanted() if self._may_stay else {}
                     self._place.stay_at({probe.offers.pop(host): each for host, each in wanted.items()})
@@ -233,10 +240,10 @@ class SlotSearch:
                 for is_last in chain(self._await_turn(overdue), self._batches(overdue)):
                     if shares := self._take(is_last):
                         return shares
-                    self._drop_surplus_offers()
+                    self._drop_surplus_offers(overdue)
             finally:
                 self._view.end_turn(self)
-            wanted = self._wanted() if self._may_stay or time.monotonic() < overdue else {}
+            wanted = self._wanted() if self._may_wait(overdue) else {}
             for host, offer in self._own_offers().items():
                 offer.ask(Take(0, self._place.order, wanted.get(host, 0)))
             self._give_up_if_due(overdue)
@@ -276,10 +283,10 @@ class SlotSearch:
         most = {} if self._is_too_small and not may_grow else self._capacities(self._own_offers())
         return {host: min(each, self._slots) for host, each in most.items() if each >= self._least_share}
 
-    def _drop_surplus_offers(self) -> None:
+    def _drop_surplus_offers(self, overdue: float) -> None:
         """Of full hosts it keeps the latest, since the sessions on any one may never end."""
         offers, rooms, lacking, spare = self._probe.offers, self._rooms(), self._slots, _SPARE_OFFERS
-        is_recovery = self._place.urgency is Urgency.RECOVERY
+        is_recovery = self._place.urgency is Urgency.RECOVERY and self._may_wait(overdue)
         too_full = sorted(reversed(offers), key=lambda host: (self._doubts(host), -rooms.get(host, 0)))
         for host in dict.fromkeys([*self._ranking(reversed(offers)).best_first(), *too_full]):
             offer, room = offers[host], rooms.get(host, 0)
@@ -341,7 +348,7 @@ class SlotSearch:
             probe.give_up_on_pending()
             yield True
         is_telling = most > _LATER_PASS and len(probe.capacities) >= min(_LEAST_SEEN, len(self._hosts) / 2)
-        if is_telling and not (self._replacing or self._caps or self._is_too_small):
+        if is_telling and not (self._replacing or self._share or self._caps or self._is_too_small):
             self._view.last_failure = Failure(
                 time.monotonic(), self._slots, self._place.urgency, self._hosts.keys()
             )

@@ -22,7 +22,7 @@ from functools import partial
 from oarlock._controller.placement.connectors import Connector, LocalAgent, LocalConnector, local_secret
 from oarlock._controller.placement.drained_slots import DrainedSlots
 from oarlock._controller.placement.fleet_view import own_view
-from oarlock._controller.placement.hints import Hints
+from oarlock._controller.placement.hints import LARGE_FLEET, Hints
 from oarlock._controller.placement.host_domains import HostDomains
 from oarlock._controller.placement.host_list import CappedHost, HostList, Hosts
 from oarlock._controller.placement.host_probe import HostProbe
@@ -390,6 +390,8 @@ class FleetPlacement(Placement):
     def _keep_layout(self, hosts: list[str], held: dict[Node, Reservation], overdue: float) -> None:
         """Finds one of `hosts` for each node that is not in `held`."""
         self._reclaim([node for node in self._allowed(hosts) if node not in held], held)
+        if len(hosts) > LARGE_FLEET:
+            self._replace_together(hosts, held)
         for node in sorted(self.nodes, key=lambda node: -node.count):
             if node not in held:
                 others = held.values(), {*self.hosts} - {*hosts}
@@ -398,6 +400,19 @@ class FleetPlacement(Placement):
                 self.reservations.append(held[node])
         self._keep_only(held[node] for node in self.nodes)
         self.nodes = lay_out(self.reservations, [node.count for node in self.nodes])
+
+    def _replace_together(self, hosts: list[str], held: dict[Node, Reservation]) -> None:
+        """One pass for all the nodes of a size. A pass for each would ask hundreds of hosts again."""
+        for count in sorted({node.count for node in self.nodes}, reverse=True):
+            if len(lost := [node for node in self.nodes if node.count == count and node not in held]) > 1:
+                others = held.values(), {*self.hosts} - {*hosts}
+                slots = count * len(lost)
+                search = self._search(hosts, self.secret, slots, self.suspected, "", *others, share=count)
+                try:
+                    self.reservations += (found := search.run(time.monotonic()))
+                except Refused:  # Several may yet fit on one host, and larger nodes must choose first.
+                    return
+                held.update(zip(lost, found, strict=True))
 
     def _keep_only(self, reservations: Iterable[Reservation]) -> None:
         kept = list(reservations)
