@@ -1,11 +1,10 @@
-"""Times the step of `oarlock bench experts` on MPI or gloo. Start a process for each worker.
+"""Times the step of `oarlock bench experts` on MPI or gloo. Only the way out exchanges counts.
 
-    PYTHONPATH=src/oarlock mpiexec -n 64 python benchmarks/experts_on_peers.py mpi
-
-For gloo, give each process RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT. Only the way out exchanges counts.
+`experts_beside_peers.py` starts a process of this for each worker.
 """
 
 import argparse
+import json
 import statistics
 
 import numpy as np
@@ -65,4 +64,4 @@ if __name__ == "__main__":
     layer = Layer(*(getattr(options, name) for name in Layer._fields))
     times_s = world.gather(time_steps(world, layer, options.seed, options.blocks + 1)[1:])
     if not world.rank:
-        print(f"step_ms {statistics.median(np.max(times_s, axis=0)) * 1e3:.3g}")
+        print(json.dumps({"step_ms": statistics.median(np.max(times_s, axis=0)) * 1e3}))
