@@ -7,6 +7,12 @@ from oarlock._native.tls import Tls
 
 class BatchWriter:
     posted_bytes: int
+    shared_writes: int
+    """How many were large enough for helpers, whether or not there were any."""
+    def help(self) -> None:
+        """Takes some outlets off each large `write`, until `dismiss`. Any number of threads may."""
+
+    def dismiss(self) -> None: ...
     def write(self, pending: dict[int, list[bytes]], outlets: tuple[_Outlet, ...], /) -> bool:
         """In one step, moves each stream's frames to every outlet. Returns whether any took only a part.
 

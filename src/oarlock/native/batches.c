@@ -1,7 +1,7 @@
 /* Both ends of a link's commands: the controller writes batches, and a relay passes them on to its rings. */
 #include "byte_stream.h"
+#include "crew.h"
 #include "objects.h"
-#include "outlet.h"
 #include "ring.h"
 #include <structmember.h>
 #include <sys/timerfd.h>
@@ -9,6 +9,7 @@
 enum { BATCH = 15, MAX_STREAMS = 16 }; /* As in _protocol/commands.py. */
 enum { MOST_FRAMES = MOST_PARTS / MAX_STREAMS - 2 }; /* More of one stream's are joined first. */
 enum { SHORT_BYTES = 32 << 10 }; /* A write of up to this keeps the GIL, which may be slow to come back. */
+enum { SHARED_BYTES = 48 << 10 }; /* To encrypt and send this takes longer than to wake a thread. */
 enum { GLANCE_BYTES = 16 << 10, TURN_BYTES = 1 << 20, WAKE_GAP_NS = 500000 };
 
 static PyObject *join_name, *no_bytes;
@@ -21,7 +22,9 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD
-    long long posted_bytes;
+    long long posted_bytes, shared_writes;
+    int64_t forks;
+    Crew crew;
 } BatchWriter;
 
 /* Moves the stream's frames to `kept`, and adds them to `all`. */
@@ -62,8 +65,11 @@ static PyObject *py_write(BatchWriter *self, ARGUMENTS) {
     for (size_t i = 0; i < count; i++)
         if (!parse_outlet(PyTuple_GET_ITEM(links, i), outlets + i)) return NULL;
     PyThreadState *thread = all.parts.size > SHORT_BYTES ? PyEval_SaveThread() : NULL;
-    for (size_t i = 0; i < count; i++) write_to(outlets + i, &all.parts);
+    bool is_shared = all.parts.size > SHARED_BYTES && count > 1 && self->forks == forks;
+    if (is_shared) write_together(&self->crew, outlets, count, &all.parts);
+    for (size_t i = 0; !is_shared && i < count; i++) write_to(outlets + i, &all.parts);
     retake_gil(thread);
+    self->shared_writes += is_shared;
     bool has_rest = false;
     for (size_t i = 0; i < count; i++) {
         if (!queue_rest(outlets + i, &all.parts)) return NULL;
@@ -73,12 +79,32 @@ static PyObject *py_write(BatchWriter *self, ARGUMENTS) {
     return PyBool_FromLong(has_rest);
 }
 
+static PyObject *py_help(BatchWriter *self, ARGUMENTS) {
+    Py_BEGIN_ALLOW_THREADS
+    serve(&self->crew);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_dismiss(BatchWriter *self, ARGUMENTS) {
+    if (self->forks == forks) dismiss(&self->crew);
+    Py_RETURN_NONE;
+}
+
+static PyObject *create_writer(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    BatchWriter *self = (BatchWriter *)type->tp_alloc(type, 0);
+    if (self) self->crew = NEW_CREW, self->forks = forks;
+    return (PyObject *)self;
+}
+
 static PyMemberDef writer_members[] = {
-    {"posted_bytes", T_LONGLONG, offsetof(BatchWriter, posted_bytes), READONLY}, {NULL}};
-static PyMethodDef writer_methods[] = {EXPORT(write), {NULL}};
+    {"posted_bytes", T_LONGLONG, offsetof(BatchWriter, posted_bytes), READONLY},
+    {"shared_writes", T_LONGLONG, offsetof(BatchWriter, shared_writes), READONLY},
+    {NULL}};
+static PyMethodDef writer_methods[] = {EXPORT(write), EXPORT(help), EXPORT(dismiss), {NULL}};
 static PyTypeObject BatchWriterType = {.tp_name = "oarlock._native.BatchWriter",
                                        .tp_basicsize = sizeof(BatchWriter),
-                                       .tp_new = PyType_GenericNew,
+                                       .tp_new = create_writer,
                                        .tp_members = writer_members,
                                        .tp_methods = writer_methods,
                                        .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};

@@ -27,7 +27,9 @@ from oarlock._io.frames import MAX_PAYLOAD_BYTES, MESSAGE, Frame, encode, hangup
 from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
 from oarlock._native import BatchWriter, LinkReader, Tls, open_timer, set_timer
+from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.locks import interruptible
+from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import (
     ACK,
     FREE,
@@ -41,9 +43,9 @@ from oarlock._protocol.commands import (
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S, SUSPECT_S, RunningClock, now_s
-from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, SessionEnded, StoreLost
+from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, ResourceExhausted, SessionEnded, StoreLost
 
-_BATCH_NS, _CROWDED_BATCH_NS = 1_000_000, 5_000_000
+_BATCH_NS, _CROWDED_BATCH_NS = 1_000_000, int(os.getenv("X_BATCH", 5)) * 1_000_000
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
 _BEHIND_A_FETCH_S = 0.025
 """The same for plain sends that could not start anyway, since a result from all workers is due before them.
@@ -51,6 +53,8 @@ A batch would only wake each relay, which takes a core from the workers in the m
 _kind_of, _PLAIN_KINDS = operator.itemgetter(slice(3, 4)), {bytes([SEND]), bytes([FREE])}
 _FOLLOWED_WITHIN_S = 0.0003
 """A lone command leaves at once, unless the last was followed so soon by a flush of more, as by a fetch."""
+_WRITES_ALONE, _MOST_WRITERS = 4, 8
+"""After so many large batches, threads start that write each to several hosts at once."""
 _LONE_RECEIPT_BYTES = 16 << 20
 """A session's only stream waits for no receipt, so one just lets the relay forget what it has sent."""
 _JOINS_S = 3.0
@@ -115,6 +119,8 @@ class CommandLinks:
         self._pending: dict[int, list[bytes]] = {}
         """By stream. Replaced, and never changed."""
         self._writer = BatchWriter()
+        self._helpers: list[threading.Thread] = []
+        self._cores = usable_cores()
         self._receipt_bytes = _LONE_RECEIPT_BYTES
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
@@ -343,6 +349,8 @@ class CommandLinks:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
         self._go_on()
         self._batch_ns = _CROWDED_BATCH_NS if any(host.is_crowded for host in self._hosts) else _BATCH_NS
+        if self._writer.shared_writes > _WRITES_ALONE:
+            self._add_helper()
         posted_bytes = self._writer.posted_bytes
         for host in self._hosts:
             host.owes_bytes.start()
@@ -354,6 +362,12 @@ class CommandLinks:
                 host.owes_ack_of_written.start()
         self._clock.tick(now_s())
         self._owner.loop.after(0, self._look_for_silence)  # Once whatever had come by then has been read.
+
+    def _add_helper(self) -> None:
+        """Each link has its own key, so a large batch costs as much again for each host."""
+        if len(self._helpers) + 1 < min(len(self._outlets), _MOST_WRITERS, self._cores) and not os.getenv("X_ALONE"):
+            with contextlib.suppress(ResourceExhausted):
+                self._helpers.append(start_thread("oarlock-write", self._writer.help))
 
     def _look_for_silence(self) -> None:
         heard_at = min((host.owes_bytes.since_ns / 1e9 for host in self._hosts), default=now_s())
@@ -372,6 +386,9 @@ class CommandLinks:
         self._owner.fault(lost_link(host.node, problem))
 
     def close(self) -> None:
+        self._writer.dismiss()
+        for helper in self._helpers:
+            helper.join()
         with self._lock:
             self._outlets, timer_fd, self._timer_fd = (), self._timer_fd, -1
             if timer_fd >= 0:
