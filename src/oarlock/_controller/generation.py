@@ -66,13 +66,13 @@ _LAUNCHES = 8
 _suppressing: ContextVar[bool] = ContextVar("oarlock_suppressing", default=False)
 
 
-@contextlib.contextmanager
-def ignoring_the_end() -> Iterator[None]:
+def ignoring_the_end(function: Callable[..., object], *arguments: object) -> None:
     """Suppresses `SessionEnded`, which the program has then yet to be told of."""
     token = _suppressing.set(True)
     try:
-        with contextlib.suppress(SessionEnded):
-            yield
+        function(*arguments)
+    except SessionEnded:
+        return
     finally:
         _suppressing.reset(token)
 

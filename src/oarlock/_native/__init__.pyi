@@ -37,6 +37,7 @@ from oarlock._native.ring import *
 from oarlock._native.rounds import *
 from oarlock._native.routes import *
 from oarlock._native.script_exit import *
+from oarlock._native.settling import *
 from oarlock._native.sigterm import *
 from oarlock._native.socket_exchange import *
 from oarlock._native.stacks import *

@@ -23,9 +23,6 @@ class Latch:
 
     def set(self) -> None:
         self.is_set = True
-        self._let_one_through()
-
-    def _let_one_through(self) -> None:
         try:
             self._gate.release()
         except RuntimeError:  # It is open already.
@@ -37,5 +34,5 @@ class Latch:
         # also cover for a waiter that is interrupted before it has let the next one through.
         while not self.is_set and (left_s := expiry_s - time.monotonic()) > 0:
             if self._gate.acquire(True, min(left_s, _SLICE_S)):
-                self._let_one_through()
+                self.set()  # Lets the next one through.
         return self.is_set

@@ -9,6 +9,7 @@
 #include <linux/futex.h>
 #include <stdatomic.h>
 #include <structmember.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 /* How far the writer had come when it last called `wake`. Pollers watch this, on a cache line of its own:
@@ -207,6 +208,16 @@ static PyObject *py_release(Ring *self, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
+/* In a ring's first lap, each reader would take a page fault for every 64 KiB of a command. */
+static void map_ahead(Ring *self) {
+    enum { STEP_BYTES = 256 << 10, AHEAD_BYTES = 2 * STEP_BYTES, POPULATE_READ = 22 };
+    size_t start = MAX(self->mapped_bytes, (size_t)self->position / STEP_BYTES * STEP_BYTES);
+    if (start >= MIN((size_t)self->position + AHEAD_BYTES, (size_t)self->memory.len) || getenv("X_LAP"))
+        return;
+    self->mapped_bytes = MIN(start + STEP_BYTES, (size_t)self->memory.len);
+    madvise((char *)self->memory.buf + start, self->mapped_bytes - start, POPULATE_READ);
+}
+
 static PyObject *py_wait(Ring *self, ARGUMENTS) {
     uint64_t room_bytes, spin_ns, poll_ns, sleep_ns;
     PARSE("nnnn", &room_bytes, &spin_ns, &poll_ns, &sleep_ns);
@@ -219,6 +230,7 @@ static PyObject *py_wait(Ring *self, ARGUMENTS) {
     bool polls_anyway = poll_ns && !spin_ns;
     if ((!for_room && self->seen >= target) || (!polls_anyway && c->value >= target)) Py_RETURN_TRUE;
     PyThreadState *thread = PyEval_SaveThread();
+    if (self->counters.count == 1) map_ahead(self);
     int64_t start = now_ns();
     bool ready = spin_ns && await_one(c, target, start + spin_ns, 0, 0);
     if (!ready && poll_ns && await_one(wake_mark(self), target, 0, POLLING, start + poll_ns))

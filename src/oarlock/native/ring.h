@@ -9,6 +9,7 @@ typedef struct {
     int64_t position; /* Where this process has got to. */
     int64_t seen; /* The other side's counter, when it was last loaded. */
     int64_t wanted; /* Where the frame ends that the reader waits for. */
+    size_t mapped_bytes; /* How much of its memory a reader has asked to have mapped. */
 } Ring;
 extern PyTypeObject RingType;
 

@@ -13,6 +13,7 @@ import operator
 import os
 import threading
 from collections.abc import Callable
+from functools import partial
 from time import monotonic
 from typing import Protocol
 
@@ -43,7 +44,15 @@ from oarlock._protocol.commands import (
 from oarlock._protocol.health import Ended
 from oarlock._protocol.spec import Node, Spec
 from oarlock._protocol.timing import LINK_SILENCE_S, PING_S, SUSPECT_S, RunningClock, now_s
-from oarlock.errors import Cause, ChannelError, LinkFailed, Refused, ResourceExhausted, SessionEnded, StoreLost
+from oarlock.errors import (
+    Cause,
+    ChannelError,
+    LinkFailed,
+    Refused,
+    ResourceExhausted,
+    SessionEnded,
+    StoreLost,
+)
 
 _BATCH_NS, _CROWDED_BATCH_NS = 1_000_000, int(os.getenv("X_BATCH", 5)) * 1_000_000
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
@@ -162,7 +171,7 @@ class CommandLinks:
             self._hosts.append(host)
             self._list_outlets()
         self._owner.soon(lambda: self._owner.health.link_meter.add(node.first, channel.stream))
-        self._listen(channel.stream.read_fd, lambda: self._read(host))
+        self._listen(channel.stream.read_fd, partial(self._read, host))
 
     def _list_outlets(self) -> None:
         channels = [host.channel for host in self._hosts if host.open]
@@ -219,7 +228,7 @@ class CommandLinks:
             if monotonic() > follow_by_s:
                 self._was_followed = False
             else:
-                self._was_followed |= self._count_pending() > self._lone_frames
+                self._was_followed = self._was_followed or self._count_pending() > self._lone_frames
                 self._stop_batching()
         self._write()
 
@@ -307,9 +316,7 @@ class CommandLinks:
         for frame in frames:
             if (kind := frame[0]) == ACK:
                 _, flags, received_bytes, payload = frame
-                words, node = memoryview(payload).cast("q").tolist(), host.node
-                for at in range(0, len(words), 1 + node.count):
-                    results.acknowledge(words[at], node.first, words[at + 1 : at + 1 + node.count])
+                results.hear_ack(payload, host.node.first, host.node.count)
                 host.has_joined, host.is_crowded = True, flags & IS_CROWDED != 0
                 if received_bytes > host.acknowledged_bytes or flags & IS_RECEIVING:
                     host.acknowledged_bytes, is_heard = received_bytes, True
@@ -365,7 +372,9 @@ class CommandLinks:
 
     def _add_helper(self) -> None:
         """Each link has its own key, so a large batch costs as much again for each host."""
-        if len(self._helpers) + 1 < min(len(self._outlets), _MOST_WRITERS, self._cores) and not os.getenv("X_ALONE"):
+        if len(self._helpers) + 1 < min(len(self._outlets), _MOST_WRITERS, self._cores) and not os.getenv(
+            "X_ALONE"
+        ):
             with contextlib.suppress(ResourceExhausted):
                 self._helpers.append(start_thread("oarlock-write", self._writer.help))
 

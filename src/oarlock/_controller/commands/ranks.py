@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Iterable
 
 from oarlock._compat.finalizers import hide_from_collector
+from oarlock._native import lowest_done
 from oarlock._protocol.commands import key_of
 
 _MAX_CACHED = 1024
@@ -37,10 +38,7 @@ class Ranks:
             if latest[rank] < self.last:  # Not `max`, since another thread could run during a call.
                 latest[rank] = self.last
 
-    def lowest(self, done: list[list[int]]) -> int:
-        """The last command that all of these ranks have finished. `done` is by stream and then by rank."""
-        by_rank = done[self.stream]
-        return min([by_rank[rank] for rank in self.order] if self.mask else by_rank)
+    lowest = lowest_done
 
 
 class RankSets:
