@@ -1,7 +1,10 @@
 """Commands that nobody waits for may be held back, but they always leave by themselves."""
 
 import os
+import threading
+import zlib
 
+import numpy as np
 import pytest
 
 from oarlock._controller.commands import links
@@ -51,3 +54,24 @@ def test_only_plain_sends_of_its_own_stream_wait_behind_a_fetch(relayed, tmp_pat
     issue = {"subset": relayed.on(1).send, "call": relayed.call, "stream": other.send}[way]
     issue(os.makedirs, mark, 0o700, True)
     assert answer.result(60)
+
+
+def writers():
+    return {each for each in threading.enumerate() if each.name == "oarlock-write"}
+
+
+def test_threads_that_write_large_batches_start_on_demand_and_end_with_the_session(monkeypatch):
+    monkeypatch.setattr(links, "_cores", lambda: 8)
+    others, chance = writers(), np.random.default_rng(1)
+    with rig.open_session(2, "hosts") as session:
+
+        def has_helper():
+            data = chance.integers(0, 256, 200_000, "u1")
+            assert session.call(zlib.crc32, data).gather() == [zlib.crc32(data)] * 2
+            return writers() - others
+
+        rig.works(session)
+        assert writers() == others
+        until(has_helper)
+        assert all(len(has_helper()) == 1 for _ in range(30))
+    assert writers() == others

@@ -6,6 +6,7 @@ import mmap
 import os
 import random
 import struct
+import threading
 from array import array
 
 import pytest
@@ -174,6 +175,30 @@ def test_a_relay_is_asked_about_any_other_header_and_passes_nothing_to_a_stream_
         near.write([batch_of(SMALL, MAX_STREAMS)])
         with pytest.raises(ValueError, match="MAX_STREAMS"):
             end.read(far)
+
+
+@with_and_without_tls
+@pytest.mark.parametrize("helpers", [1, 7])
+def test_helpers_write_large_batches_whole_and_in_order_through_links_that_fill_up(tls, helpers):
+    writer, frames, chance = BatchWriter(), [], random.Random(helpers)
+    with contextlib.ExitStack() as stack:
+        links = [stack.enter_context(pair(socket_pair, joined=tls)) for _ in range(5)]
+        channels, ends = [Channel(near) for near, _ in links], [Commands(1 << 20) for _ in links]
+        outlets = tuple((each.stream.write_fd, each.stream.tls, each.unsent) for each in channels)
+        for thread in [threading.Thread(target=writer.help) for _ in range(helpers)]:
+            thread.start()
+            stack.callback(thread.join)
+        stack.callback(writer.dismiss)
+        for number in range(60):
+            frames.append((1, 0, number, chance.randbytes([60_000, 9, 400_000][number % 3])))
+            if number == 50:
+                writer.dismiss()
+            writer.write({0: [encode(*frames[-1])]}, outlets)
+            for channel, end, (_, far) in zip(channels, ends, links, strict=True):
+                while end.reader.received_bytes < writer.posted_bytes:
+                    channel.flush(), read_all(end, far)
+    assert writer.shared_writes == 40
+    assert all(end.frames == frames for end in ends)
 
 
 class Host:

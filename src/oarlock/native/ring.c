@@ -212,8 +212,7 @@ static PyObject *py_release(Ring *self, ARGUMENTS) {
 static void map_ahead(Ring *self) {
     enum { STEP_BYTES = 256 << 10, AHEAD_BYTES = 2 * STEP_BYTES, POPULATE_READ = 22 };
     size_t start = MAX(self->mapped_bytes, (size_t)self->position / STEP_BYTES * STEP_BYTES);
-    if (start >= MIN((size_t)self->position + AHEAD_BYTES, (size_t)self->memory.len) || getenv("X_LAP"))
-        return;
+    if (start >= MIN((size_t)self->position + AHEAD_BYTES, (size_t)self->memory.len)) return;
     self->mapped_bytes = MIN(start + STEP_BYTES, (size_t)self->memory.len);
     madvise((char *)self->memory.buf + start, self->mapped_bytes - start, POPULATE_READ);
 }

@@ -28,7 +28,6 @@ from oarlock._io.frames import MAX_PAYLOAD_BYTES, MESSAGE, Frame, encode, hangup
 from oarlock._io.handshake import PeerExhausted
 from oarlock._io.loop import Loop
 from oarlock._native import BatchWriter, LinkReader, Tls, open_timer, set_timer
-from oarlock._os.cpu_limits import usable_cores
 from oarlock._os.locks import interruptible
 from oarlock._os.threads import start_thread
 from oarlock._protocol.commands import (
@@ -54,7 +53,7 @@ from oarlock.errors import (
     StoreLost,
 )
 
-_BATCH_NS, _CROWDED_BATCH_NS = 1_000_000, int(os.getenv("X_BATCH", 5)) * 1_000_000
+_BATCH_NS, _CROWDED_BATCH_NS = 1_000_000, 5_000_000
 """How long a command that nobody waits for may be held back to share a packet with later ones."""
 _BEHIND_A_FETCH_S = 0.025
 """The same for plain sends that could not start anyway, since a result from all workers is due before them.
@@ -94,6 +93,10 @@ def store_port_in(launched: bytes | memoryview) -> int:
     return int(message.store_port)
 
 
+def _cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
 def lost_link(node: Node, problem: str) -> Cause:
     text = f"the controller lost its link with {node.host}: {problem}"
     return Cause.of(LinkFailed, text, rank=node.first, host=node.host)
@@ -129,7 +132,6 @@ class CommandLinks:
         """By stream. Replaced, and never changed."""
         self._writer = BatchWriter()
         self._helpers: list[threading.Thread] = []
-        self._cores = usable_cores()
         self._receipt_bytes = _LONE_RECEIPT_BYTES
         self._lock = interruptible(threading.RLock())
         self.is_writing = holding(self._lock)
@@ -372,9 +374,7 @@ class CommandLinks:
 
     def _add_helper(self) -> None:
         """Each link has its own key, so a large batch costs as much again for each host."""
-        if len(self._helpers) + 1 < min(len(self._outlets), _MOST_WRITERS, self._cores) and not os.getenv(
-            "X_ALONE"
-        ):
+        if len(self._helpers) + 1 < min(len(self._outlets), _MOST_WRITERS, _cores()):
             with contextlib.suppress(ResourceExhausted):
                 self._helpers.append(start_thread("oarlock-write", self._writer.help))
 
