@@ -13,7 +13,8 @@ typedef struct {
     bool is_dismissed;
 } Crew;
 
-#define NEW_CREW (Crew){PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER, PTHREAD_COND_INITIALIZER}
+#define NEW_CREW \
+    (Crew) { PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER, PTHREAD_COND_INITIALIZER }
 /* Writes to every outlet. Members take only those that the caller has not come to, so a late one delays
    nothing. For one thread at a time. */
 void write_together(Crew *crew, Outlet *outlets, size_t count, const Parts *parts);
