@@ -83,10 +83,7 @@ def traffic(script, streams, objects, seed):
         )
 
 
-MAY_MIX = pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race between threads' changes")
-
-
-@pytest.mark.parametrize("callers", ["one thread", pytest.param("threads", marks=MAY_MIX), "tasks"])
+@pytest.mark.parametrize("callers", ["one thread", "threads", "tasks"])
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("has_streams", [False, True])
 def test_every_sum_is_of_one_version_whatever_other_callers_change(has_streams, callers, seed):

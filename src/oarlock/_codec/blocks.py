@@ -135,6 +135,16 @@ def _with_views(bodies: list[Any]) -> list[Any]:
     return bodies
 
 
+def bodies_in(data: bytes | bytearray | memoryview) -> list[memoryview]:
+    block, (count,) = memoryview(data), struct.unpack_from("<I", data)
+    bodies, at = [], 8 * (count + 1)
+    for length in struct.unpack_from(f"<{count}Q", block, 8):
+        at += -at % ALIGN
+        bodies.append(block[at : at + length])
+        at += length
+    return bodies
+
+
 def load(
     data: bytes | bytearray | memoryview, on_progress: Progress | None = None, seeds: Sequence[object] = ()
 ) -> Any:
@@ -143,13 +153,8 @@ def load(
     `on_progress` is called for about every 64 KiB of a long pickle. `seeds` are the receiver's objects for
     those that the pickler's memo was seeded with.
     """
-    block = memoryview(bytearray(data) if isinstance(data, bytes) else data)
-    count, flags = struct.unpack_from("<II", block)
-    bodies, at = [], 8 * (count + 1)
-    for length in struct.unpack_from(f"<{count}Q", block, 8):
-        at += -at % ALIGN
-        bodies.append(block[at : at + length])
-        at += length
+    bodies = bodies_in(block := bytearray(data) if isinstance(data, bytes) else data)
+    flags = struct.unpack_from("<II", block)[1]
     text, buffers = bodies[0], [*seeds, *(_with_views(bodies[1:]) if flags & _HAS_VIEWS else bodies[1:])]
     if flags & _CANONICAL or (on_progress and len(text) > _BRIEF_BYTES):
         return _Unpickler(_Reader(text, on_progress), buffers=buffers).load()

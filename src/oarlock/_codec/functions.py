@@ -209,6 +209,8 @@ def capture(
             also = also, list(map(sys.modules.get, info.submodules(value)))
     if function.__defaults__ or function.__kwdefaults__ or function.__dict__:
         attributes = {name: value for name in _ATTRIBUTES if (value := getattr(function, name))}
+        if "__kwdefaults__" in attributes:  # They may count as constants, though a thread can alter them.
+            attributes["__kwdefaults__"] = attributes["__kwdefaults__"].copy()
     return (values, cells, attributes, also) if values or cells or attributes or also else None
 
 

@@ -192,6 +192,8 @@ class Variables:
             by_namespace.append((others, values))
         for uid, method, slot in self.slots:
             value = read(method, slot)
+            if slot == "__kwdefaults__" and value:
+                value = value.copy()  # It may count as a constant, though a thread can alter it.
             is_wrapped = type(value) is FunctionType and value is vars(method).get("__wrapped__")
             by_slot.append((uid, slot, _Wrapped if is_wrapped else value))
             if type(value) is ModuleType:

@@ -37,6 +37,11 @@ def pickled(pickler: pickle.Pickler) -> dict[int, tuple[int, Any]]:
 def write_ahead(pickler: pickle.Pickler, text: list[Any], value: Any) -> None:
     """Adds to the pickle in `text` a value that the receiver loads and drops. The pickle goes on."""
     pickler.dump(value)
+    drop_last(text)
+
+
+def drop_last(text: list[Any]) -> None:
+    """Has the receiver drop the value that the pickle in `text` ends with, and go on."""
     text[-1] = text[-1].removesuffix(pickle.STOP) + pickle.POP
 
 

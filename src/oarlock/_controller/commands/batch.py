@@ -13,16 +13,16 @@ import time
 from typing import Any
 
 from oarlock._controller.commands.gate import Command, Gate
-from oarlock._controller.commands.held import BROKEN_OFF, USE_AFTER, Call, Frame, Held, HeldFetch
+from oarlock._controller.commands.held import BROKEN_OFF, USE_AFTER, Call, Held, HeldFetch
 from oarlock._controller.commands.lines import Entry, Running, Unit
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, HeldRef, Ref
-from oarlock._controller.commands.sequencer import wrapped
+from oarlock._controller.commands.sequencer import Frame, wrapped
 from oarlock._controller.commands.tickets import MustJoinLine, WouldBlock, may_block
 from oarlock._controller.exhaustion import ending_for
 from oarlock._native import post_all
 from oarlock._protocol import commands
-from oarlock._protocol.commands import CALL, SCATTER, is_programs_call
+from oarlock._protocol.commands import CALL, DEFINE, SCATTER, is_programs_call
 from oarlock.errors import Refused, SessionEnded
 
 _SYNC: Frame = commands.SYNC, 0, b"", None
@@ -160,8 +160,8 @@ class Batch(Held):
                 "the workers' directory has changed since this step's first call, so none of it has run: "
                 "change directories outside `step()`, or use absolute paths"
             )
-        if self.is_elaborate and any(brought := [each.brought for each in self._calls()]):
-            queue.shared.check_step(brought)
+        if self.is_elaborate and any(each.brought for each in self._calls()):
+            queue.shared.check_step([each.brought for each in self._calls() if each.source[0] != DEFINE])
         if any(type(each.ref) is HeldRef and each.ref.held_in is not self for each in self.fetches):
             raise Refused(f"{USE_AFTER}: end an inner `step()` block before the outer one")
         exclusive.note_call()
@@ -212,10 +212,10 @@ class Batch(Held):
                 if kind == CALL and item is self.items[-1]:
                     detail |= queue.sequencer.prefetch
             numbers.append(first + len(frames))
-            outer, _, whole, _ = item.frame
+            outer, _, whole, noted = item.frame
             if change and is_programs_call(kind, detail):
                 outer, whole = wrapped(kind, [payload], ranks, item.busy_s, change, item.step)
-            frames.append((outer, detail, whole, ranks))
+            frames.append((outer, detail, whole, noted))
         if queue.gate and queue.gate.line.depth and self.has_calls:
             frames.append(_sync_for(self._ranks()))
         return frames
@@ -306,7 +306,7 @@ class Batch(Held):
         prepared = call.prepared
         if not prepared.admit:
             prepared = prepared._replace(refs=gate.make_twins(prepared.refs))
-        entry = gate.entry_for(prepared)
+        entry = gate.entry_for(prepared, is_in_step=True)
         assert isinstance(entry, Command)
         entry.unit, entry.step, entry.busy_s = unit, call.step, call.busy_s
         if ref := call.ref:

@@ -19,7 +19,7 @@ from oarlock._controller.commands.overtaken import captured_ns
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import HeldRef, Ref
 from oarlock._controller.commands.results import Request
-from oarlock._controller.commands.sequencer import wrapped
+from oarlock._controller.commands.sequencer import Frame, wrapped
 from oarlock._controller.commands.tickets import MustPush, ticket
 from oarlock._controller.commands.waiting_fetches import CANCELLED, Fetching, Unasked
 from oarlock._controller.commands.window import Look
@@ -42,7 +42,6 @@ _TOO_LARGE = (
     f"a step's commands may take at most {MOST_BYTES >> 20} MiB, not counting arguments that are pushed: "
     "divide it into several steps, or loop inside one command"
 )
-Frame = tuple[int, int, bytes | list[Any], Ranks | None]
 
 
 class Queue(Issuer):
@@ -269,7 +268,7 @@ class Held:
         return bool(unit.reason)
 
     def hold(self, prepared: Prepared, brought: Brought | None = None, source: object = None) -> Any:
-        """Its payload is bytes, and empty if its push was too late."""
+        """Its payload is bytes, and empty if its push was too late. Any `brought.ahead` is `Prepared` too."""
         queue, own, (kind, detail, payload, ranks, refs, _, _, staged, *_) = (
             self.queue,
             ticket.get(),
@@ -281,6 +280,11 @@ class Held:
         step = self.number if kind <= CALL else 0
         outer, whole = wrapped(kind, [payload], ranks, busy_s, 0, step)
         call = Call(source or prepared, step, busy_s, ref, (outer, detail, whole, ranks))
+        calls, size_bytes = [call], len(payload) + MIN_COST_BYTES
+        if ahead := brought and brought.ahead:
+            outer, whole = wrapped(ahead.kind, [ahead.payload], ahead.ranks, busy_s)
+            calls.insert(0, Call(ahead, 0, busy_s, None, (outer, ahead.detail, whole, None)))
+            size_bytes += len(ahead.payload) + MIN_COST_BYTES
         for each in refs:
             if ref and each.involved is not ref.involved:
                 ref.involved = queue.sets.of(ref.involved.members | each.involved.members)
@@ -291,7 +295,7 @@ class Held:
                 own.check()
             if not self.is_open:
                 raise Refused(OUTLIVED)
-            if (size_bytes := self.size_bytes + len(payload) + MIN_COST_BYTES) > MOST_BYTES:
+            if (size_bytes := self.size_bytes + size_bytes) > MOST_BYTES:
                 raise Refused(_TOO_LARGE)
             if brought:
                 call.brought = brought, captured_ns.get()
@@ -303,7 +307,7 @@ class Held:
             self.is_elaborate |= bool(refs or staged or brought)
             # With no call among them, Ctrl-C cannot part these.
             self.has_calls, self.size_bytes, self.quiet_ticks = True, size_bytes, 0
-            self.items += [call]
+            self.items += calls
         return ref
 
     def _note_deadline(self, prepared: Prepared) -> None:
