@@ -912,4 +912,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A damaged renewal blamed the controller](a-damaged-renewal-blamed-the-controller.md) | The agent took any loss of that connection for its death. |
 | [The targets, after the first speed work](rows-after-the-first-speed-work.md) | Every run beside Intel MPI, and recovery at full size. On the rack, a spare host can read the checkpoint past its link. |
 | [A second check of 0.9.0](a-second-check-of-0.9.md) | Recovery and durability gained much, and `serve` little. |
-| [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | One race is fixed, and a wrong answer is still open. |
+| [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | A call for some ranks and its definition now have the same bytes, and are numbered together. |

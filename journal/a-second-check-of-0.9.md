@@ -60,7 +60,7 @@ Not run: `make vllm`, a shadow under vLLM, the suite on 2 cores, and `disturb sl
 | `test_a_recv_that_a_signal_handler_breaks_off…[_check]` | The function that it aims at was renamed |
 | `test_changed_traffic_ends_the_generation` | [A wrong cause](a-damaged-renewal-blamed-the-controller.md) |
 | `test_progress_can_cancel_a_load_while_it_is_hashed` | It slowed the controller's reads, but workers now hash that load, and once finished before the first report. Each way now has a test. |
-| `test_every_sum_is_of_one_version…[threads]` | [A wrong answer](threads-left-ranks-with-two-versions.md), which is **still open** |
+| `test_every_sum_is_of_one_version…[threads]` | [A wrong answer](threads-left-ranks-with-two-versions.md), since fixed |
 | The test of a silent host, 1 run in 25; `test_bad_requests…[one key]`; `test_silent_hosts_do_not_keep_copies…`; two of `test_supervised` | A race; a slow acquittal; a wrong ranking; released parts that stayed cached. All were the product's, and are fixed. |
 | `test_a_failed_preparation_costs_no_replica`; chaos seed 1000047 | Probably a race in the test; the order of two injected faults |
 | 22 under the sanitizer | A new assertion about a type |

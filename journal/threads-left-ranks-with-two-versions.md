@@ -1,6 +1,6 @@
 # Threads left ranks with two versions of a class's variables
 
-**This wrong answer is still open.** `test_every_sum_is_of_one_version_whatever_other_callers_change` failed in a run of the whole suite: one rank had other values of two globals
+`test_every_sum_is_of_one_version_whatever_other_callers_change` failed in a run of the whole suite: one rank had other values of two globals
 than its peers, and a sum mixed them. Only its cases with three threads have been seen to fail. They change a script's variables while the others send its class.
 
 | Commit | Cases, with two seeds each | Runs that failed, 10 to 32 at once |
@@ -8,12 +8,45 @@ than its peers, and a sum mixed them. Only its cases with three threads have bee
 | 76b3c689, before the speed work | With streams | 1 of 70 |
 | Just before whole steps; with them | With streams | 3 of 70; 3 of 70 |
 | 3bbf4bf6 | With streams; with one | 13 of 128; 11 of 112 |
-| With the change below | Both together | 2 of 96 |
+| Issuing the definition again | Both together | 2 of 96 |
 
 My first guess was that the native paths skipped a new stream's barrier. But it is older than they are, and needs no second stream.
 
-**One cause, by reading.** A call for some ranks has a definition go ahead of it, which gives all ranks its variables. Another thread's change could come between the two. The call then
-gave the older values back, to only its own ranks. Now that is noticed as the call gets its number, and the definition is issued again.
+## Four causes
 
-**What is left is not diagnosed.** A guess: `Encoder._definition` may pickle the variables after the call's marks were taken, so that another thread's assignment puts newer values under older marks.
-It would remove both races if a call for some ranks stored no variables at all. The cases with threads are expected failures until this is fixed.
+A call for some ranks stores its classes' variables there. A definition ahead of it gives them to all ranks. Each cause has a test in tests/codec/test_one_version.py that fails every time without its fix.
+
+| Cause | Fix |
+|---|---|
+| The call and its definition each read a mutable variable, and a thread changed it between the two. | The call's pickle continues the definition's, with the same memo and the same copies of arrays. Keyword defaults count as constants, so they are copied as they are captured. |
+| Another thread's command came between the two. It need not name the class: a method that alters a dict on the workers is enough. | One native call numbers both, as it does a step's commands. |
+| A step's definition was issued at its first call, and the step only as its block ended. | The step holds that definition too. Its later calls can change nothing. |
+| Marks are cleared when anything that their call pinned dies. If two threads sent one helper to a new stream, a later pass pinned the other's copy. The call then had no marks, and its change passed beside a second stream. | The marks carry their pins. |
+
+With a switch interval of 10 µs on two cores, the random test failed for 2 of 30 seeds before, and for 1 of 30 with the first three fixes. I found the fourth by reading after that. With all four, none of 72 failed.
+
+## What failed, or was not built
+
+| Option | Why not |
+|---|---|
+| Issue the definition again if the marks have changed since | It was the first fix, and is deleted. All mutable variables have one mark, so it saw only constants, and it missed steps. |
+| Issue it again if any command came between | A busy thread could starve the call. Not built. |
+| A call for some ranks stores nothing | A function's global would no longer be the same object as its class's. Not built. |
+| A step only holds its definition, and does not issue it at once | Built. A class that a later stage sends to an earlier one arrived before its variables, and 8 tests failed. |
+
+The guess that newer values went under older marks was half right. A constant is captured once, and only keyword defaults could do that.
+
+## Costs
+
+The controller's thread time for a `send` to a session of 2 workers, in µs. Each of three alternating runs gives its best of 5 batches, on two shared cores.
+
+| The call | Before | After |
+|---|---|---|
+| No class | 2.9, 2.4, 3.7 | 3.4, 3.2, 2.3 |
+| For all, a class with a constant | 18, 14, 22 | 15, 17, 14 |
+| For all, with a dict | 21, 17, 26 | 21, 17, 23 |
+| For one, with a constant | 45, 45, 67 | 53, 42, 64 |
+| For one, with a dict | 49, 50, 80 | 86, 94, 64 |
+| A step whose first call is for one, with a constant | 129, 145, 119 | 170, 169, 147 |
+
+A call with no class runs no new code. One for some ranks with a mutable variable pickles its arguments once more.
