@@ -6,6 +6,7 @@ child only closes its copy: a `shutdown`, or a change to an `epoll`, would reach
 
 from __future__ import annotations
 
+import io
 import os
 import weakref
 from typing import TypeVar
@@ -13,8 +14,8 @@ from typing import TypeVar
 from oarlock._io.byte_stream import ByteStream
 from oarlock._io.fd_passing import FdSocket
 
-_C = TypeVar("_C", ByteStream, FdSocket)
-_connections: weakref.WeakSet[ByteStream | FdSocket] = weakref.WeakSet()
+_C = TypeVar("_C", ByteStream, FdSocket, io.FileIO)
+_connections: weakref.WeakSet[ByteStream | FdSocket | io.FileIO] = weakref.WeakSet()
 
 
 def close_in_children(connection: _C) -> _C:

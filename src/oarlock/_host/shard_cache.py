@@ -98,17 +98,20 @@ class ShardCache:
     def _open_pins(self, stream: ByteStream) -> None:
         def hear(frames: list[Frame]) -> None:
             for frame in frames:
-                self._change_pins(stream, unpack(frame[3], NAMES))
+                self.change_pins(stream, unpack(frame[3], NAMES))
 
-        Connection(self._loop, Channel(stream), hear, lambda _: self._change_pins(stream, {}))
+        Connection(self._loop, Channel(stream), hear, lambda _: self.change_pins(stream, {}))
 
-    def _change_pins(self, owner: object, names: dict[str, bool]) -> None:
+    def change_pins(self, owner: object, names: dict[str, bool]) -> None:
         before = self._pins.pop(owner, {})
         self._pins |= {owner: names} if names else {}
         for name in (before.keys() - self._pinned()) & self._kept.keys():
             if not before[name]:
                 self._evict(name)
         self._review()
+
+    def bytes_of(self, names: list[str]) -> int:
+        return sum(self._kept[name].size_bytes for name in self._kept.keys() & names)
 
     def _pinned(self) -> set[str]:
         return set[str]().union(*self._pins.values())

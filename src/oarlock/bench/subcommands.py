@@ -11,6 +11,7 @@ import typer
 from . import bare_tcp, measures, oarlock_measures, script_timing
 from .burst import burst
 from .collectives import measure_us
+from .controller_loss import controller_loss
 from .experts import experts
 from .failover import Fault, Service, scattered
 from .failover import failover as run_failover
@@ -78,6 +79,7 @@ app.command()(burst)
 app.command()(experts)
 app.command()(requests)
 app.command()(replicas)
+app.command()(controller_loss)
 
 
 @app.command()

@@ -23,6 +23,7 @@ from oarlock._io.handshake import Hello
 from oarlock._io.secret import load_secret
 from oarlock._protocol.agent import Ending, SavedStatus, SavedValue
 from oarlock._protocol.health import STATUS, MemberStatus, spans
+from oarlock._protocol.records import RecordStatus
 from oarlock.cli.survey import survey
 from oarlock.errors import ControllerLost
 
@@ -71,6 +72,8 @@ class Fleet(msgspec.Struct):
     sessions: list[SessionRow]
     endings: list[Ending]
     """Oldest first, and each generation once."""
+    records: list[RecordStatus] = []
+    """The latest that any host knows of each, with what all keep for it."""
 
 
 def addresses_in(hosts: str | None) -> Sequence[str]:
@@ -98,6 +101,7 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
     rows: list[HostRow] = []
     sessions: dict[tuple[str, str], SessionRow] = {}
     endings: list[Ending] = []
+    records: list[RecordStatus] = []
     for host, (agent, status) in zip(map(str, hosts), survey(hosts, secret, ANSWER_S), strict=True):
         if agent in agents:
             continue
@@ -111,6 +115,7 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
             HostRow(host, state, status.problem, *counts, status.version, status.saved, status.domain)
         )
         endings += status.endings
+        records += status.records
         for reservation in status.leases:
             new = SessionRow(
                 reservation.generation, reservation.controller, reservation.workers, name=reservation.name
@@ -121,7 +126,16 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
                 session.role, session.version = reservation.label.role, reservation.label.version
             session.slots += reservation.slots
             session.ranks.setdefault(host, []).extend(reservation.ranks)
-    return Fleet(rows, list(sessions.values()), first_causes(endings))
+    return Fleet(rows, list(sessions.values()), first_causes(endings), _joined(records))
+
+
+def _joined(records: list[RecordStatus]) -> list[RecordStatus]:
+    whole: dict[str, RecordStatus] = {}
+    for each in sorted(records, key=lambda each: (each.name, -each.serial)):
+        total = whole.setdefault(each.name, RecordStatus(each.name, each.serial, each.version))
+        total.kept_bytes += each.kept_bytes
+        total.kept_slots += each.kept_slots
+    return [*whole.values()]
 
 
 def first_causes(endings: Iterable[Ending]) -> list[Ending]:
@@ -164,6 +178,13 @@ def print_values(values: Iterable[SavedValue]) -> None:
     )
 
 
+def _print_records(records: list[RecordStatus]) -> None:
+    _print_table(
+        ("record", "recorded version", "shards kept", "slots kept"),
+        ((each.name, each.version or "-", decimal(each.kept_bytes), each.kept_slots) for each in records),
+    )
+
+
 def _print_fleet(fleet: Fleet) -> None:
     hosts, sessions, has_domains = fleet.hosts, fleet.sessions, any(each.domain for each in fleet.hosts)
     _print_table(
@@ -192,6 +213,9 @@ def _print_fleet(fleet: Fleet) -> None:
                 for s in sessions
             ),
         )
+    if fleet.records:
+        print()
+        _print_records(fleet.records)
     if owners := sum((Counter(host.saved.owners_bytes) for host in hosts), Counter[str]()):
         print()
         _print_table(
@@ -306,18 +330,25 @@ def status(
     if session is None or not answered:
         _print_json(**msgspec.structs.asdict(fleet)) if as_json else _print_fleet(fleet)
         raise typer.Exit(0 if answered else 1)
+    record = next((each for each in fleet.records if each.name == session), None)
+    if record and not as_json:
+        _print_records([record])
+        print()
+    elif record and not any(each.generation and each.name == session for each in fleet.sessions):
+        _print_json(name=session, sessions=[], record=record)
     found, *others = sessions = _find(fleet, session)
+    service = {"sessions": sessions, "record": record}
     if others and stack:
         ids = "".join(f"\n  {each.generation}" for each in sessions)
         raise ValueError(printable(f"--stack needs one session: give one of these in place of the name{ids}"))
     if others:
-        return _print_json(name=session, sessions=sessions) if as_json else _print_service(sessions, fleet)
+        return _print_json(name=session, **service) if as_json else _print_service(sessions, fleet)
     if not found.store:
         raise ValueError("the session is still starting: try again")
     members = Connector(found.store, secret).query(Hello("status", found.generation), STATUS, ANSWER_S)
     stacks = {rank: _stack(found, rank, secret) for rank in stack or ()}
     if as_json:
-        return _print_json(**msgspec.structs.asdict(found), members=members, stacks=stacks, sessions=sessions)
+        return _print_json(**msgspec.structs.asdict(found), members=members, stacks=stacks, **service)
     if found.role:
         _print_service(sessions, fleet)
         print()

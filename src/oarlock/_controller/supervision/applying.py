@@ -69,6 +69,8 @@ def carry_out(run: Run, update: Update, replica: Replica[Any]) -> None:
                 replica.pinned(session._generation, update, is_anothers=lambda: is_beside),
             ):
                 _apply(update, session, replica.value, args, is_beside)
+            if not (update.serial or run.is_closed):  # Requests are still kept out, even between steps.
+                update.record()
             run.try_to("succeed")
     finally:
         if run.has_succeeded or not run.has_begun:  # Otherwise they stay out until the session has ended.

@@ -22,7 +22,8 @@ from types import TracebackType
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from oarlock._controller.meters import show_replicas
-from oarlock._controller.session import CLOSE_TIMEOUT_S, Session
+from oarlock._controller.record.recorder import Recorder
+from oarlock._controller.session import CLOSE_TIMEOUT_S, Session, checked_name
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
 from oarlock._controller.supervision.kept_updates import check_function, checked_update
@@ -91,6 +92,9 @@ class Supervisor(Generic[_T]):
 
     `check(state)` runs on each session once a second, as a request would. A session is replaced if that
     raises three times in a row, or if it fails far more requests than the other replicas do.
+
+    `record` is a folder that keeps the pins and updates of the service `name`, so that its next program
+    serves the same version. Raises `Refused` if that is in use or damaged.
     """
 
     def __init__(
@@ -105,6 +109,7 @@ class Supervisor(Generic[_T]):
         retire_timeout_s: float = 60,
         on_failure: Callable[[OarlockError], object] = _log_failure,
         check: Callable[[_T], object] | None = None,
+        record: str | os.PathLike[str] | None = None,
         **options: Any,
     ) -> None:
         for name, seconds in (("patience_s", patience_s), ("retire_timeout_s", retire_timeout_s)):
@@ -124,6 +129,12 @@ class Supervisor(Generic[_T]):
         self._builder = Builder(set_up, on_failure, workers, options)
         self._scheduler = Scheduler(self._roster, self._builder, self._longest_wait_s, retire_timeout_s)
         self._scheduler.watch.check = check
+        self._recorder: Recorder | None = None
+        if record is not None:
+            if not (name := checked_name(options.get("name"))):
+                raise ValueError("a record belongs to a named service: give the supervisor a name too")
+            parts = roster, self._builder, self._scheduler, self._longest_wait_s
+            self._recorder = self._builder.recorder = Recorder(record, name, *parts)
 
     @property
     def serving(self) -> int:
@@ -234,6 +245,10 @@ class Supervisor(Generic[_T]):
 
         Later sessions repeat every update in order. One with a `key` replaces the last with that key, unless
         one with none has come since. Raises `Refused` if over 100 would be kept.
+
+        With a record, it raises `Refused` unless `fn` and `prepare` are importable by name, and `args` are
+        JSON's types or handles of durable saves. It is recorded once it has succeeded on one session, and is
+        never undone from then on.
         """
         self._wait(self._update_call(fn, args, key, version, prepare, between))
 
@@ -338,9 +353,10 @@ class Supervisor(Generic[_T]):
         is_a_job = any(job.thread is threading.current_thread() for job in list(self._scheduler.jobs))
         if is_a_job and (waiter.replaces or waiter.update or not (self.serving or self._roster.standbys)):
             raise RuntimeError("set_up and on_failure cannot wait for the session that they hold up")
-        waiter.wake = wake
+        waiter.wake, recorder = wake, None if waiter.gate else self._recorder
+        ask = recorder.call_for(waiter) if recorder else self._scheduler.ask
         try:
-            self._scheduler.ask(waiter)
+            ask(waiter)
             self._check_open()
             yield
         finally:
@@ -392,6 +408,8 @@ class Supervisor(Generic[_T]):
         self._builder.is_closed = True
         self._builder._pins.close()
         self._scheduler.wake()
+        if self._recorder:
+            self._recorder.close()
         # It may need a lock of `logging` or `threading` that a signal handler's own thread holds.
         overdue = time.monotonic() + CLOSE_TIMEOUT_S
         while self._scheduler.thread and not self._scheduler.has_stopped and time.monotonic() < overdue:
@@ -401,6 +419,7 @@ class Supervisor(Generic[_T]):
         """The scheduler ends those that nobody was given."""
         with contextlib.ExitStack() as steps:
             steps.callback(self._builder.home.close)
+            steps.callback(self._await_recorder)
             for retiree in self._roster.retiring:
                 steps.push(partial(_report_loss, retiree, error))
             steps.callback(self._await_threads, with_jobs=error is None)
@@ -410,6 +429,12 @@ class Supervisor(Generic[_T]):
                 steps.callback(serving.session.__exit__, kind, error, traceback)
             for serving in self._roster.serving[:-1]:  # They close while the last is waited for.
                 serving.session._owner.ask(serving.session._shutdown_after(error))
+
+    def _await_recorder(self) -> None:
+        """The next program may be waiting for its folder."""
+        overdue = time.monotonic() + CLOSE_TIMEOUT_S
+        while self._recorder and not self._recorder.has_stopped and time.monotonic() < overdue:
+            time.sleep(POLL_S / 50)
 
     def _await_threads(self, *, with_jobs: bool) -> None:
         """By polling, because Ctrl-C in `Thread.join` makes a running thread look finished."""

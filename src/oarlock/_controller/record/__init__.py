@@ -1,0 +1,1 @@
+"""What a named service serves, kept beyond its program. `recorder.py` has the rule."""

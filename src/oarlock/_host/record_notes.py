@@ -1,0 +1,54 @@
+"""What this host keeps for records: their pinned shards, and their versions for `oarlock status`."""
+
+from __future__ import annotations
+
+from oarlock._host.reservations import Reservations
+from oarlock._host.shard_cache import ShardCache
+from oarlock._io.byte_stream import ByteStream
+from oarlock._io.channel import Channel
+from oarlock._io.frames import Frame, pack, unpack
+from oarlock._io.handshake import Admission, Answer, Hello
+from oarlock._io.loop import Connection, Loop
+from oarlock._protocol.agent import LAPSE_S, label_of
+from oarlock._protocol.records import NOTE, Note, RecordStatus
+
+MAX_NOTES = 4096
+"""Past this, the service that was heard from longest ago is forgotten."""
+
+
+class RecordNotes:
+    def __init__(self, loop: Loop, cache: ShardCache, reservations: Reservations) -> None:
+        self._loop, self._cache, self._reservations = loop, cache, reservations
+        self._by_name: dict[str, Note] = {}
+
+    def admit(self, _: Hello) -> Admission:
+        return Answer(), self._open
+
+    def _open(self, stream: ByteStream) -> None:
+        def hear(frames: list[Frame]) -> None:
+            self._take(unpack(frames[0][3], NOTE))
+            connection.post(pack(True))
+            connection.close()
+
+        connection = Connection(self._loop, Channel(stream), hear, lambda _: None)
+        self._loop.after(LAPSE_S, connection.close)
+
+    def _take(self, note: Note) -> None:
+        last = self._by_name.pop(note.name, note)
+        if not note.record:
+            self._reservations.let_go_of_kept(label_of(note.name))
+        else:
+            is_late = last.record == note.record and last.serial > note.serial
+            note = self._by_name[note.name] = last if is_late else note
+        self._cache.change_pins(note.name, dict.fromkeys(note.shards, True))
+        if len(self._by_name) > MAX_NOTES:
+            self._take(Note(next(iter(self._by_name))))
+
+    def status(self) -> list[RecordStatus]:
+        slots = self._reservations.kept
+        return [
+            RecordStatus(
+                name, note.serial, note.version, self._cache.bytes_of(note.shards), slots[label_of(name)]
+            )
+            for name, note in self._by_name.items()
+        ]

@@ -1,0 +1,52 @@
+"""What agents are told of a service's record. They keep that in memory, and nothing depends on it but speed.
+
+Programs and agents of different versions exchange it, so a new field needs a default.
+"""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+from oarlock._io.frames import decoder_for
+
+ROUTE = "record"
+"""Of connections to the agent's port. One `Note` follows, which is answered with True."""
+KEPT_SLOTS_S = 60.0
+_CLAIMS = "record of "
+
+
+class Note(Struct):
+    name: str
+    record: str = ""
+    """Its id. With none, the agent lets go of all that it keeps for the name."""
+    serial: int = 0
+    version: str = ""
+    shards: list[str] = []
+    """Those that the record pins."""
+
+
+class RecordStatus(Struct):
+    """It is a part of `HostStatus`, and so only ever grows."""
+
+    name: str
+    serial: int
+    version: str
+    kept_bytes: int = 0
+    kept_slots: int = 0
+    """Those of a program that was lost."""
+
+
+NOTE, NOTED = decoder_for(Note), decoder_for(bool)
+
+
+def claim_of(name: str, update: str) -> str:
+    """On the saved values that a recorded update needs. A slash would make it a stand-in."""
+    return f"{_CLAIMS}{name.replace('%', '%25').replace('/', '%2F')}#{update}"
+
+
+def is_claim_of(name: str, claim: str) -> bool:
+    return claim == claim_of(name, claim.rpartition("#")[2])
+
+
+def outlasts_its_program(claim: str) -> bool:
+    return claim.startswith(_CLAIMS)
