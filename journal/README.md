@@ -913,3 +913,5 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [The targets, after the first speed work](rows-after-the-first-speed-work.md) | Every run beside Intel MPI, and recovery at full size. On the rack, a spare host can read the checkpoint past its link. |
 | [A second check of 0.9.0](a-second-check-of-0.9.md) | Recovery and durability gained much, and `serve` little. |
 | [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | A call for some ranks and its definition now have the same bytes, and are numbered together. |
+| [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | One race is fixed, and a wrong answer is still open. |
+| [A record outlives the controller](a-record-in-a-folder.md) | The first run of an update writes it, and a program serves whatever the record says. |

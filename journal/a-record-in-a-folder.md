@@ -1,0 +1,43 @@
+# A record outlives the controller
+
+**Problem.** On 0.8.0 a restarted controller served its first weights again, and said nothing. In a full fleet, another program took all its slots while it restarted. With free slots, 8 replicas with a set-up of 2 s took 24 s.
+
+## One rule
+
+A program serves what the record says. One thread, the recorder, takes every call of `update` and `replace`, and asks the scheduler as a program would. Whatever the record has and the sessions lack, it asks for in the same way.
+That one path covers a start, another program's change, a call that was cancelled too late, and a write that reported an error but happened.
+
+| Where is an update written? | Verdict |
+|---|---|
+| By the scheduler, as requests are switched | It must not block. Half of the replicas would be closed during the write, and lost if that failed. |
+| By a thread that the rollout waits for | A new state in the rollout. And with `between="steps"`, open requests see the update as soon as its first run ends. |
+| **By the first run itself, before it reports success** | Requests are still kept out, in both modes. To the rollout, a failed write is a failed run. |
+
+A failed write then costs that session, which for a lone replica is an outage. So a call first writes that it has the *turn*: a full disk or a lost server fails it there, at no cost. The turn also names the call's saved values, so the next program frees them if this one dies.
+
+Once an update is proven and recorded, an error on another session ejects that one. If too many are lost, the rollout ends forwards: the update is kept, and sessions that lack it are dropped.
+
+## The format
+
+One file, replaced by `rename` after `fsync`: a line with the format and a checksum, and then JSON. A log would make a write smaller, but a record changes a few times a minute at most, and a whole one needs no replay.
+
+- **Functions are looked up when they run.** Looking them up at the start would leave no way to replace an update whose function has gone.
+- **The calling program runs the decoded update too.** Otherwise only a restart would show that two names for one list had become two lists.
+- **A pin keeps its plans,** with each chunk's digest. With names alone, the next program would read and hash the whole checkpoint, and would need it to exist.
+- **Each name has its own folder inside the given one.** That can be made private without changing a folder that the user has other uses for.
+- **A record that goes while it is served is not written again.** With several programs, this one's copy may not be the latest.
+
+## What agents keep
+
+| | Chosen | Rejected |
+|---|---|---|
+| Slots | A reservation is marked once its session has started. If it ends with slots, they are kept for the name, outside the waiting line. | Using them up at a `Take`: a search that fails gives its slots back, and the rival would get them. |
+| Shards | A note of all the record's shards, which stays until the next | Keeping a lost connection's pins: nobody would know which to drop, and a clean restart would lose them. |
+| Saved values | A claim that is named for the update, and that no death ends | A claim for each program, which its successor would have to find and end |
+
+The program also lists where its sessions are. Its successor asks those hosts first, with the same layout, so it finds the slots and the shards in a fleet of any size.
+
+## Tests
+
+`tests/record/test_folder.py` kills a program before and after each `fsync` of an update, and as each draft is made. It does so again with only the synced bytes and names left. Each next program must serve the old version or the new, and the new if the call had returned.
+`oarlock bench controller-loss` deletes the checkpoints, kills the program beside a rival that waits for its slots, and checks every replica's answer.
