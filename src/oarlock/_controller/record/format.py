@@ -70,6 +70,8 @@ class Record(Struct, frozen=True):
     turn: Turn | None = None
     dropped: tuple[Entry, ...] = ()
     """Their saved values have yet to be released."""
+    hosts: tuple[str, ...] = ()
+    """Those that have been told of it, and so must hear what it lets go of."""
 
     @property
     def version(self) -> str:

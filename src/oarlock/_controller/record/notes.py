@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterable
 from functools import partial
 
@@ -19,7 +20,7 @@ from oarlock._protocol.agent import LAPSE_S
 from oarlock._protocol.records import ROUTE, Note
 from oarlock.errors import OarlockError
 
-_REDIAL_S, _MOST_DIALS = 1.0, 8
+_LOOK_S, _REDIAL_S, _MOST_DIALS = 0.002, 1.0, 8
 """The pause doubles. A host that is given up hears of the next change."""
 
 
@@ -27,27 +28,34 @@ class Notes:
     """Any thread may call it. The work is done on the holds client's thread."""
 
     def __init__(self) -> None:
-        self._note, self._hosts = Note(""), set[str]()
-        self.unanswered: set[object] = set()
+        self._note = Note("")
+        self.hosts: dict[str, None] = {}
+        """Those that this program has used."""
+        self._unanswered: set[object] = set()
         """Stands for first tries that are under way."""
 
     def tell(self, record: Record, hosts: Iterable[str] = ()) -> None:
         """`hosts` hear of it even if they have before, since they may have restarted."""
-        if not (named := {*hosts}) and record.serial <= self._note.serial:
+        if not (named := dict.fromkeys(hosts)) and record.serial <= self._note.serial:
             return
-        pins, secret = record.all_pins, load_secret()
-        shards = sorted({name for pin in pins for name in pin.shards})
+        self.hosts |= named
+        secret, shards = load_secret(), sorted({name for pin in record.all_pins for name in pin.shards})
 
         def tell() -> None:
-            self._hosts.update(named, *(pin.hosts for pin in pins))
             if is_new := record.serial > self._note.serial:
                 self._note = Note(record.name, record.id, record.serial, record.version, shards)
-            for host in self._hosts if is_new else named if self._note.record else ():
+            for host in {*self.hosts, *record.hosts} if is_new else named if self._note.record else ():
                 self._dial(host, secret, self._note)
-            self.unanswered.discard(tell)
+            self._unanswered.discard(tell)
 
-        self.unanswered.add(tell)
+        self._unanswered.add(tell)
         holds_client().soon(tell)
+
+    def wait(self, timeout_s: float) -> None:
+        """Until each host has answered, or failed once."""
+        overdue = time.monotonic() + timeout_s
+        while self._unanswered and time.monotonic() < overdue:
+            time.sleep(_LOOK_S)
 
     def _dial(self, host: str, secret: bytes, note: Note, failures: int = 0) -> None:
         def hear(outcome: tuple[ByteStream, Answer] | OarlockError) -> None:
@@ -58,15 +66,15 @@ class Notes:
             loop.after(LAPSE_S, partial(end, line))
 
         def end(line: Connection) -> None:
-            self.unanswered.discard(hear)
+            self._unanswered.discard(hear)
             line.close()
 
         def dial_later(_: OarlockError) -> None:
-            self.unanswered.discard(hear)
+            self._unanswered.discard(hear)
             if failures < _MOST_DIALS:
                 loop.after(_REDIAL_S * 2**failures, partial(self._dial, host, secret, note, failures + 1))
 
         if note is self._note:
             loop = holds_client().loop
-            self.unanswered |= set() if failures else {hear}
+            self._unanswered |= set() if failures else {hear}
             dial_from(loop, host, secret, Hello(ROUTE), hear)

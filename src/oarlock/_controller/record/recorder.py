@@ -13,6 +13,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import math
+import os
 import pickle
 import queue
 import secrets
@@ -46,7 +47,7 @@ from oarlock._os.threads import start_thread
 from oarlock._protocol.agent import Outlast
 from oarlock._protocol.records import claim_of
 from oarlock._protocol.spec import Node
-from oarlock.errors import OarlockError, Overdue, Refused, Unavailable, clip
+from oarlock.errors import OarlockError, Overdue, Refused, SessionEnded, Unavailable, clip
 
 _POLL_S, _LOOK_S, _SURVEY_S = 0.2, 0.02, 0.5
 _UNHEARD_S = 30.0
@@ -54,6 +55,7 @@ _UNHEARD_S = 30.0
 _STARTING_S = 10.0
 """A program that has the turn, but has listed no session, keeps it for this long."""
 _FIRST_RETRY_S, _LAST_RETRY_S = 5.0, 300.0
+_NOTES_S, _MOST_HOSTS = 0.25, 1024
 _RECORDED = "The change is in the record, so every session that starts from now on gets it."
 _log = logging.getLogger("oarlock")
 
@@ -93,10 +95,11 @@ class Recorder:
         self._is_open = self.has_stopped = False
         self._layouts: list[tuple[Node, ...]] = []
         self._replacing: tuple[int, Entry, Waiter[Any]] | None = None
+        self._recorded_hosts: set[str] = set()
         self._releases: dict[str, list[Future[bool]]] = {}
         self._retry: tuple[int, float, float] = 0, 0, 0
         """A serial that could not be served, when to try it again, and the last pause."""
-        self._problem = ""
+        self._problem, self._pid = "", os.getpid()
 
     # For the program's threads.
 
@@ -123,6 +126,8 @@ class Recorder:
             self.has_stopped = True
 
     def _start(self) -> None:
+        if os.getpid() != self._pid:
+            raise RuntimeError("a supervisor with a record cannot be used in a fork: create it there")
         if not self.thread:
             start_thread("oarlock-record", self._run)
 
@@ -247,8 +252,8 @@ class Recorder:
                     self._calls.popleft()
                 if self._is_open:
                     self._look()
-                if not self._calls:
-                    self._pause(_POLL_S)
+                with contextlib.suppress(queue.Empty):
+                    self._news.get(timeout=0 if self._calls else _POLL_S)
             self._leave()
         finally:
             self._book.close()
@@ -258,9 +263,10 @@ class Recorder:
 
     def _leave(self) -> None:
         with contextlib.suppress(OarlockError):
-            if self._is_open and not self._problem:
-                self._tidy(self._book.read())
+            if self._is_open:
+                self._notes.wait(_NOTES_S)
                 self._programs.leave()
+                self._tidy(self._book.read())
 
     def _pause(self, seconds: float) -> None:
         """It shows those who wait that this thread is not stuck. Each of its stages has a limit."""
@@ -268,6 +274,8 @@ class Recorder:
             waiter.since = time.monotonic()
         with contextlib.suppress(queue.Empty):
             self._news.get(timeout=seconds)
+        if self._builder.is_closed:
+            raise RuntimeError("the supervisor is closed")
 
     def _look(self) -> None:
         try:
@@ -294,6 +302,9 @@ class Recorder:
                 else:
                     self._await(serving.step_towards(record, self._longest_wait_s), lambda: True, record)
             except Exception as error:
+                if isinstance(error, SessionEnded) and not pause_s:  # Most likely a fault, and not its own.
+                    self._retry = serial, 0, _FIRST_RETRY_S / 2
+                    continue
                 pause_s = min(2 * pause_s or _FIRST_RETRY_S, _LAST_RETRY_S)
                 self._retry = serial, time.monotonic() + pause_s, pause_s
                 programs.publish(problem=clip(f"{type(error).__name__}: {error}"))
@@ -306,7 +317,7 @@ class Recorder:
         """Gives None if the call is withdrawn. So it is if no session that it could get may serve."""
         waiter.wake = self.wake
         try:
-            while not waiter.is_final and not self._builder.is_closed:
+            while not waiter.is_final:
                 if time.monotonic() > waiter.since + self._longest_wait_s:
                     raise waiter.error or Overdue(f"no session was set up within {self._longest_wait_s:g} s")
                 least = self._programs.least
@@ -315,14 +326,17 @@ class Recorder:
                 self._pause(_LOOK_S)
         finally:
             waiter.has_left = True
-        if not waiter.replica:
-            raise waiter.error or RuntimeError("the supervisor is closed")
+        if not waiter.replica and waiter.error:
+            raise waiter.error
         return waiter.replica
 
     def _tidy(self, record: Record) -> None:
         """Ends a turn that this program has left, and frees what no program needs. It has no call running."""
         if record.turn and (record.turn.program == self._programs.id or not self._book.store.is_shared):
             record = self._book.change(partial(self._end_turn, record.turn.entry))
+        if new := [*self._notes.hosts.keys() - self._recorded_hosts]:
+            self._book.change(lambda r: replace(r, hosts=(*dict.fromkeys([*r.hosts, *new]),)[-_MOST_HOSTS:]))
+            self._recorded_hosts.update(new)
         if record.dropped and all(each.serial >= record.serial for each in self._live_others().values()):
             for each in record.dropped:
                 if each.id not in self._releases:
@@ -377,6 +391,7 @@ class Recorder:
             if update and not serial():
                 self._undo(update, entry)
         if replica:
+            self._notes.wait(_NOTES_S)
             self._await_others(call, serial())
         return replica
 
@@ -415,23 +430,22 @@ class Recorder:
 
     def _await_others(self, call: Waiter[Any], serial: int) -> None:
         """Until every live program has the change. Raises, and names those that do not."""
-        began = surveyed = time.monotonic()
+        began = surveyed = heard = time.monotonic()
         behind: dict[str, Program] = {}
         while self._book.store.is_shared and call.is_waiting:
-            now, trouble = time.monotonic(), None
-            is_due = now > surveyed + _SURVEY_S
+            self._look()  # Another program may be waiting for this one in turn.
+            now, trouble = time.monotonic(), ""
             try:
-                self._keep_up()
+                is_due = now > surveyed + _SURVEY_S
                 live = self._live_others(partial(_is_behind, serial if is_due else 0))
-                surveyed = time.monotonic() if is_due else surveyed
+                heard, surveyed = now, time.monotonic() if is_due else surveyed
                 if not (behind := {name: each for name, each in live.items() if each.serial < serial}):
                     return
-            except Unavailable as error:
-                trouble = error
-            waits_s = [self._wait_for_s(each, serial) for each in behind.values()]
-            if now - began > (min(_UNHEARD_S, self._longest_wait_s) if trouble else max(waits_s)):
-                names = "".join(self._describe(*each) for each in behind.items())
-                names += f"\n  {trouble}" if trouble else ""
+                is_late = now - began > max(self._wait_for_s(each, serial) for each in behind.values())
+            except OarlockError as error:
+                trouble, is_late = f"\n  {error}", now - heard > min(_UNHEARD_S, self._longest_wait_s)
+            if is_late:
+                names = "".join(self._describe(*each) for each in behind.items()) + trouble
                 raise Overdue(f"this program has the change, but others may not yet:{names}\n{_RECORDED}")
             self._pause(_LOOK_S)
 
