@@ -29,6 +29,7 @@ from oarlock._native.outbox import *
 from oarlock._native.outlet import *
 from oarlock._native.p2p_ring import *
 from oarlock._native.packing import *
+from oarlock._native.parcels import *
 from oarlock._native.permits import *
 from oarlock._native.places import *
 from oarlock._native.plan import *

@@ -7,6 +7,8 @@ from oarlock._native.tls import Tls
 
 class BatchWriter:
     posted_bytes: int
+    is_stuck: bool
+    timer: int
     shared_writes: int
     """How many were large enough for helpers, whether or not there were any."""
     def help(self) -> None:
@@ -16,8 +18,12 @@ class BatchWriter:
     def write(self, pending: dict[int, list[bytes]], outlets: tuple[_Outlet, ...], /) -> bool:
         """In one step, moves each stream's frames to every outlet. Returns whether any took only a part.
 
-        For one thread at a time.
+        For one thread at a time. A busy process leaves small batches to the thread of parcels.pyi. If a link
+        takes only part of those, that sets `is_stuck` and has `timer` expire, and the next call takes them back.
         """
+
+    def take_back(self) -> bool:
+        """Queues in the outlets what that thread has yet to write. Returns whether there was any."""
 
 def open_timer() -> int:
     """A descriptor, which is readable from when its timer expires until that is set again."""

@@ -2,6 +2,7 @@
 #include "byte_stream.h"
 #include "crew.h"
 #include "objects.h"
+#include "parcels.h"
 #include "ring.h"
 #include <structmember.h>
 #include <sys/timerfd.h>
@@ -16,7 +17,7 @@ static PyObject *join_name, *no_bytes;
 
 typedef struct {
     Header headers[MAX_STREAMS];
-    size_t batches;
+    size_t batches, frames;
     Parts parts;
 } Batches;
 
@@ -25,6 +26,7 @@ typedef struct {
     long long posted_bytes, shared_writes;
     int64_t forks;
     Crew crew;
+    Parcel parcel;
 } BatchWriter;
 
 /* Moves the stream's frames to `kept`, and adds them to `all`. */
@@ -32,6 +34,7 @@ static bool take_batch(Batches *all, PyObject *stream, PyObject *frames, PyObjec
     REQUIRE(PyList_CheckExact(frames) && all->batches < MAX_STREAMS);
     Py_ssize_t count = PyList_GET_SIZE(frames), first = PyList_GET_SIZE(kept);
     if (!count) return true;
+    all->frames += count;
     Owned *joined = count > MOST_FRAMES ? CALL_METHOD(join, no_bytes, frames) : NULL;
     if (PyErr_Occurred() ||
         (joined ? PyList_Append(kept, joined) : PyList_SetSlice(kept, first, first, frames)))
@@ -48,6 +51,11 @@ static bool take_batch(Batches *all, PyObject *stream, PyObject *frames, PyObjec
     return !PyList_SetSlice(frames, 0, count, NULL);
 }
 
+static PyObject *py_take_back(BatchWriter *self, ARGUMENTS) {
+    int has_rest = take_parcel_back(&self->parcel);
+    return has_rest < 0 ? NULL : PyBool_FromLong(has_rest);
+}
+
 static PyObject *py_write(BatchWriter *self, ARGUMENTS) {
     PyObject *pending, *links, *stream, *frames;
     PARSE("oo", &pending, &links);
@@ -56,21 +64,25 @@ static PyObject *py_write(BatchWriter *self, ARGUMENTS) {
     Owned *kept = PyList_New(0);
     if (!kept) return NULL;
     Batches all;
-    all.batches = all.parts.count = all.parts.size = 0;
+    all.batches = all.frames = all.parts.count = all.parts.size = 0;
     for (Py_ssize_t at = 0; PyDict_Next(pending, &at, &stream, &frames);)
         if (!take_batch(&all, stream, frames, kept)) return NULL;
-    if (!all.batches) Py_RETURN_FALSE;
+    if (!all.batches) return self->parcel.is_stuck ? py_take_back(self, NULL, 0) : Py_NewRef(Py_False);
     size_t count = PyTuple_GET_SIZE(links);
     Outlet outlets[count + 1];
     for (size_t i = 0; i < count; i++)
         if (!parse_outlet(PyTuple_GET_ITEM(links, i), outlets + i)) return NULL;
+    if (all.parts.size <= SHORT_BYTES && leave_parcel(&self->parcel, links, outlets, &all.parts, all.frames))
+        return self->posted_bytes += all.parts.size, Py_NewRef(Py_False);
+    int has_rest = take_parcel_back(&self->parcel);
+    if (has_rest < 0) return NULL;
+    for (size_t i = 0; has_rest && i < count; i++) outlets[i].is_clear = false;
     PyThreadState *thread = all.parts.size > SHORT_BYTES ? PyEval_SaveThread() : NULL;
     bool is_shared = all.parts.size > SHARED_BYTES && count > 1 && self->forks == forks;
     if (is_shared) write_together(&self->crew, outlets, count, &all.parts);
     for (size_t i = 0; !is_shared && i < count; i++) write_to(outlets + i, &all.parts);
     retake_gil(thread);
     self->shared_writes += is_shared;
-    bool has_rest = false;
     for (size_t i = 0; i < count; i++) {
         if (!queue_rest(outlets + i, &all.parts)) return NULL;
         has_rest |= outlets[i].written < all.parts.size;
@@ -93,18 +105,24 @@ static PyObject *py_dismiss(BatchWriter *self, ARGUMENTS) {
 
 static PyObject *create_writer(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     BatchWriter *self = (BatchWriter *)type->tp_alloc(type, 0);
-    if (self) self->crew = NEW_CREW, self->forks = forks;
+    if (self) self->crew = NEW_CREW, self->parcel.timer = -1, self->forks = forks;
     return (PyObject *)self;
 }
 
+static void destroy_writer(BatchWriter *self) { drop_parcel(&self->parcel), PyObject_Free(self); }
+
 static PyMemberDef writer_members[] = {
+    {"timer", T_INT, offsetof(BatchWriter, parcel.timer)},
+    {"is_stuck", T_BOOL, offsetof(BatchWriter, parcel.is_stuck), READONLY},
     {"posted_bytes", T_LONGLONG, offsetof(BatchWriter, posted_bytes), READONLY},
     {"shared_writes", T_LONGLONG, offsetof(BatchWriter, shared_writes), READONLY},
     {NULL}};
-static PyMethodDef writer_methods[] = {EXPORT(write), EXPORT(help), EXPORT(dismiss), {NULL}};
+static PyMethodDef writer_methods[] = {
+    EXPORT(write), EXPORT(take_back), EXPORT(help), EXPORT(dismiss), {NULL}};
 static PyTypeObject BatchWriterType = {.tp_name = "oarlock._native.BatchWriter",
                                        .tp_basicsize = sizeof(BatchWriter),
                                        .tp_new = create_writer,
+                                       .tp_dealloc = (destructor)destroy_writer,
                                        .tp_members = writer_members,
                                        .tp_methods = writer_methods,
                                        .ob_base = PyVarObject_HEAD_INIT(NULL, 0)};

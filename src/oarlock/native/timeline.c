@@ -25,6 +25,7 @@ typedef struct {
 } Timeline;
 
 static PyTypeObject TimelineType;
+long long all_unfinished;
 
 static double monotonic_s(void) {
     struct timespec now;
@@ -54,7 +55,7 @@ void timeline_add(PyObject *timeline, int64_t number, PyObject *mask) {
     for (Py_ssize_t i = 0; i < PyBytes_GET_SIZE(mask); i++)
         ranks += __builtin_popcount((uint8_t)PyBytes_AS_STRING(mask)[i]);
     *entry(self, self->tail++) = (Entry){number, monotonic_s(), ranks ? Py_NewRef(mask) : NULL, ranks ?: 1};
-    self->masked += ranks > 0;
+    self->masked += ranks > 0, all_unfinished++;
     if (++self->unfinished > self->peak) self->peak = self->unfinished;
 }
 
@@ -63,7 +64,7 @@ static void finish(Timeline *self, Entry *each, double now_s) {
     int bucket = 0;
     while (bucket < BOUNDS && taken_s > BOUNDS_S[bucket]) bucket++;
     self->counts[bucket]++, self->total_s += taken_s, self->unfinished--, self->masked -= !!each->mask;
-    each->left = 0;
+    each->left = 0, all_unfinished--;
     Py_CLEAR(each->mask);
 }
 
@@ -139,7 +140,7 @@ static PyObject *py_histogram(Timeline *self, ARGUMENTS) {
 static PyObject *py_drop_unfinished(Timeline *self, ARGUMENTS) {
     for (; self->head < self->tail; self->head++) Py_XDECREF(entry(self, self->head)->mask);
     PyMem_Free(self->entries), PyMem_Free(self->passed);
-    self->entries = NULL, self->passed = NULL;
+    self->entries = NULL, self->passed = NULL, all_unfinished -= self->unfinished;
     self->capacity = self->masked = self->unfinished = 0;
     Py_RETURN_NONE;
 }

@@ -20,7 +20,7 @@ from oarlock._controller.commands.refs import AliasedRef, HeldRef, Ref
 from oarlock._controller.commands.sequencer import Frame, wrapped
 from oarlock._controller.commands.tickets import MustJoinLine, WouldBlock, may_block
 from oarlock._controller.exhaustion import ending_for
-from oarlock._native import post_all
+from oarlock._native import are_writes_left, post_all
 from oarlock._protocol import commands
 from oarlock._protocol.commands import CALL, DEFINE, SCATTER, is_programs_call
 from oarlock.errors import Refused, SessionEnded
@@ -65,7 +65,7 @@ class Batch(Held):
                 gate.line.running[last] = Running(last - 1, ranks)
             self.items = []
         if not (links := queue.generation.links).batching:
-            links.start_batching()
+            links.flush() if are_writes_left() else links.start_batching()
         return True
 
     def _ask_for_prefetch(self) -> None:

@@ -18,6 +18,7 @@ from time import monotonic
 from typing import Protocol
 
 from oarlock._compat.threads import holding
+from oarlock._controller.commands.parcels import deliveries
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for
@@ -147,7 +148,7 @@ class CommandLinks:
     def greet(self, stream: ByteStream, watch: Watch) -> int:
         """Reads a new relay's first message, and returns the store's port."""
         if self._timer_fd < 0:
-            self._timer_fd = open_timer()
+            self._timer_fd = self._writer.timer = open_timer()
             self._listen(self._timer_fd, self._end_batch)
         return store_port_in(read_frame(Inbound(stream, limit_bytes=1 << 16), watch))
 
@@ -208,7 +209,7 @@ class CommandLinks:
     def _end_batch(self) -> None:
         if not any(self._pending.values()):
             self._stop_batching()
-            if not any(self._pending.values()):
+            if not (any(self._pending.values()) or self._writer.is_stuck):
                 return
         self.batching = True
         set_timer(self._timer_fd, self._batch_ns)
@@ -351,12 +352,15 @@ class CommandLinks:
         """It is not acknowledged. If it cannot be written, reading on shows why."""
         host.receipted_bytes = host.reader.received_bytes
         with self._lock, contextlib.suppress(ChannelError):
+            if self._writer.take_back():
+                self._write_unsent()
             if host.open and not host.channel.post(encode(RECEIPT, 0, host.receipted_bytes, b"")):
                 self._drain_when_writable(host)
 
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
         self._go_on()
+        deliveries.start_if_wanted()
         self._batch_ns = _CROWDED_BATCH_NS if any(host.is_crowded for host in self._hosts) else _BATCH_NS
         if self._writer.shared_writes > _WRITES_ALONE:
             self._add_helper()
@@ -398,8 +402,12 @@ class CommandLinks:
         self._writer.dismiss()
         for helper in self._helpers:
             helper.join()
+        deliveries.stop()
         with self._lock:
+            with contextlib.suppress(MemoryError):
+                self._writer.take_back()
             self._outlets, timer_fd, self._timer_fd = (), self._timer_fd, -1
+            self._writer.timer = -1
             if timer_fd >= 0:
                 os.close(timer_fd)
             for host in self._hosts:
