@@ -3,6 +3,7 @@
 # ruff: noqa: F403
 from oarlock._native.assignments import *
 from oarlock._native.batches import *
+from oarlock._native.blocks import *
 from oarlock._native.brief_calls import *
 from oarlock._native.byte_stream import *
 from oarlock._native.calls import *
@@ -20,7 +21,6 @@ from oarlock._native.functions import *
 from oarlock._native.heartbeat import *
 from oarlock._native.issuing import *
 from oarlock._native.kernels import *
-from oarlock._native.last_calls import *
 from oarlock._native.last_flush import *
 from oarlock._native.last_reference import *
 from oarlock._native.open_files import *

@@ -1,4 +1,3 @@
-from contextvars import ContextVar
 from typing import Any
 
 def issue_call(*arguments: Any) -> int:
@@ -24,11 +23,3 @@ def post_all(
     Returns the last number, or minus their cost, or 0 if the next number is not `first`. `receipt` gets an
     item if they are posted.
     """
-
-def end_step(step: object, kind: object, *_: object) -> None:
-    """A method. Calls `end(kind)`, `finish(kind)`, and always `let_go()`: twice, if that raises."""
-
-def end_block(
-    kinds: list[object], inside: ContextVar[Any], is_open: object, kind: object, *_: object
-) -> None:
-    """Appends `kind`, and takes the block with that `is_open` out of the tuple in `inside`."""

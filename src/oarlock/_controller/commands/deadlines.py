@@ -7,32 +7,41 @@ import numbers
 import operator
 from contextvars import ContextVar
 
-from oarlock._controller.commands.exclusive_and_busy import Block
+from oarlock._native import Ending
 
 deadlines: ContextVar[tuple[Deadline, ...]] = ContextVar("oarlock_deadlines", default=())
+_REAL = float, int, numbers.Real
+"""The last is slow to check."""
 
 
-class Deadline(Block):
+class Deadline(Ending):
     """One `with` or `async with` statement's. `scope` stands for a stream, or for all of a session's."""
 
-    made_by = "deadline"
+    __slots__ = "_is_used", "scope", "timeout_s"
+    inside = deadlines
 
     def __init__(self, scope: object, timeout_s: float) -> None:
-        if not isinstance(timeout_s, float | numbers.Real) or not float(timeout_s) >= 0:
+        if not isinstance(timeout_s, _REAL) or not float(timeout_s) >= 0:
             raise ValueError(f"deadline needs a number of seconds that is 0 or more, not {timeout_s!r}")
-        super().__init__(_enter)
-        self.scope, self.timeout_s = scope, float(timeout_s)
+        self.scope, self.timeout_s, self._is_used = scope, float(timeout_s), False
+
+    def __enter__(self) -> None:
+        if self._is_used:
+            raise RuntimeError("each `with` needs its own call of deadline()")
+        try:
+            self._is_used, outer = True, deadlines.get()
+            deadlines.set((*filter(Ending.is_open, outer), self) if outer else (self,))
+        except BaseException:
+            self.end(None)
+            raise
+
+    __exit__ = Ending.end
 
     async def __aenter__(self) -> None:
         self.__enter__()
 
     async def __aexit__(self, *_: object) -> None:
-        self._gate.release()
-
-
-def _enter(block: Block) -> None:
-    assert isinstance(block, Deadline)
-    deadlines.set((*[each for each in deadlines.get() if each.is_open()], block))
+        self.end(None)
 
 
 def callers_timeout_s(*scopes: object) -> float:

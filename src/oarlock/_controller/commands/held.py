@@ -6,6 +6,7 @@ import marshal
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import CancelledError
+from threading import get_ident
 from typing import Any
 
 from oarlock._codec.marks import Brought
@@ -56,11 +57,12 @@ class Queue(Issuer):
 class Call:
     """`source` may be only the kind, payload, ranks and arguments of one that skipped the encoder."""
 
-    brought: tuple[Brought, int] | None = None
-    remote: Sequence[Ref] = ()
+    __slots__ = "brought", "busy_s", "frame", "ref", "remote", "source", "step"
 
     def __init__(self, source: Any, step: int, busy_s: float, ref: HeldRef | None, frame: Frame) -> None:
         self.source, self.step, self.busy_s, self.ref, self.frame = source, step, busy_s, ref, frame
+        self.brought: tuple[Brought, int] | None = None
+        self.remote: Sequence[Ref] = ()
 
     @property
     def prepared(self) -> Prepared:
@@ -187,23 +189,20 @@ def holder_of(ref: Ref) -> Held | None:
 
 
 class Held:
-    is_held = True
-    """Until it has been issued, given up, or handed to an outer block."""
-    is_open = True
-    has_calls = is_elaborate = False
-    """The second is set if any call has inputs, a push or variables."""
-    unit: Unit | None = None
-    """Has its deadline, if there is one."""
-    paused_s = 0.0
-    """What it has spent of its deadline before it began."""
-    place: object = None
-    quiet_ticks = thread = 0
-
     def __init__(self, queue: Queue, number: int, outer: Held | None) -> None:
-        self.queue, self.number, self.outer = queue, number, outer
+        self.queue, self.number, self.outer, self.thread = queue, number, outer, get_ident()
+        self.is_held = self.is_open = True
+        """The first lasts until it has been issued, given up, or handed to an outer block."""
+        self.has_calls = self.is_elaborate = False
+        """The second is set if any call has inputs, a push or variables."""
+        self.unit: Unit | None = None
+        """Has its deadline, if there is one."""
+        self.paused_s = 0.0
+        """What it has spent of its deadline before it began."""
+        self.place: object = None
         self.items: list[Call | HeldFetch] = []
         self.fetches: list[HeldFetch] = []
-        self.size_bytes = 0
+        self.size_bytes = self.quiet_ticks = 0
 
     def follows_calls(self) -> bool:
         """Whether it, or one that it is inside, holds any."""

@@ -90,7 +90,7 @@ class Prepared(NamedTuple):
 
 
 class Issuer:
-    gate: LineOwner | None = None
+    gate: LineOwner | None
     """None until one of the session's streams has a depth."""
     refuse_to_wait: Callable[[], None]
     hold_fetch: Callable[[Ref, Request], None]
@@ -98,7 +98,7 @@ class Issuer:
     def __init__(self, common: Common, index: int) -> None:
         self._pusher, self.fetches, self.exclusive, self.busy, self.shared, self.open_transfers, _ = common
         self.generation, self.index = self._pusher.generation, index
-        self._results = self.generation.results
+        self._results, self.gate = self.generation.results, None
         self.sequencer: Sequencer = Sequencer(self.generation, index, self.exclusive, self.busy)
         self.sets: RankSets = self.sequencer.sets
         self.bridge: AsyncBridge = AsyncBridge(self.generation, self.exclusive)

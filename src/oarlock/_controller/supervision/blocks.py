@@ -11,21 +11,20 @@ from __future__ import annotations
 
 import weakref
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextvars import ContextVar
-from functools import partial
-from typing import Generic, TypeVar
+from typing import Generic, Protocol, TypeVar
 
-from oarlock._compat.finalizers import native_method
 from oarlock._compat.tasks import calling_job, calling_task
-from oarlock._controller.commands.endings import Ending
 from oarlock._controller.commands.exclusive_and_busy import Exclusive
 from oarlock._controller.commands.tickets import ticket
-from oarlock._native import call_then
+from oarlock._native import Ending
 from oarlock.errors import Refused
 
 _T = TypeVar("_T")
+_T_co = TypeVar("_T_co", covariant=True)
 _inside: ContextVar[tuple[Gate, ...]] = ContextVar("oarlock_use", default=())
+_USED = "each `with` needs its own call of use()"
 _KEPT_OUTCOMES = 2000
 """Of one session, between two turns of the scheduler."""
 Outcome = tuple[int | None, bool, list[object], list[None]]
@@ -33,15 +32,12 @@ Outcome = tuple[int | None, bool, list[object], list[None]]
 
 
 class Gate(Ending):
+    __slots__ = ("errors",)
+    inside = _inside
+
     def __init__(self) -> None:
-        super().__init__(_inside)
-        self.closed = self._kinds
-        """Gets an item: the class of the exception that ends the block, or None."""
         self.errors: list[None] = []
         """Gets one if the block's own thread or task is told of a failed command."""
-        self.afterwards: list[object] = []
-        """Native functions for `end` to call, each followed by its argument."""
-        self.end = partial(call_then, self.end, self.afterwards)
 
 
 def callers_gates() -> tuple[Gate, ...]:
@@ -75,8 +71,8 @@ class Blocks:
         """By each caller, at its latest block."""
 
     def add(self, gate: Gate) -> None:
-        gate.afterwards += self.open.discard, gate.is_open
-        self.open.add(gate.is_open)
+        gate.afterwards.extend((self.open.discard, is_open := gate.is_open))
+        self.open.add(is_open)
         if gate.closed:  # Its own thread has given up meanwhile.
             self.discard(gate)
 
@@ -116,48 +112,46 @@ class Blocks:
             exclusive.check_after_use, self._updates = check, self._updates + 1
 
 
-class Use(Generic[_T]):
-    """`hold` returns the state in a tuple, or None if the caller must wait for it."""
+class Source(Protocol[_T_co]):
+    """A supervisor, as its blocks see it."""
 
-    __slots__ = "_exit", "_gate", "_hold", "_is_used", "_wait", "_wait_async", "_wishes"
+    def _hold(self, gate: Gate, key_hash: int | None) -> tuple[_T_co] | None: ...
+    def _take(self, gate: Gate, key_hash: int | None, timeout_s: float | None) -> _T_co: ...
+    async def _take_async(self, gate: Gate, key_hash: int | None, timeout_s: float | None) -> _T_co: ...
 
-    def __init__(
-        self,
-        hold: Callable[[Gate, int | None], tuple[_T] | None],
-        wait: Callable[[Gate, int | None, float | None], _T],
-        wait_async: Callable[[Gate, int | None, float | None], Awaitable[_T]],
-        key_hash: int | None,
-        timeout_s: float | None,
-    ) -> None:
-        self._hold, self._wait, self._wait_async, self._is_used = hold, wait, wait_async, False
-        self._wishes = key_hash, timeout_s
-        self._gate = gate = Gate()
-        self._exit = gate.end
 
-    def _begin(self) -> None:
-        if self._is_used:
-            raise RuntimeError("each `with` needs its own call of use()")
-        self._is_used = True
+class Use(Gate, Generic[_T]):
+    __slots__ = ("_wishes",)
+
+    def __init__(self, source: Source[_T], key_hash: int | None, timeout_s: float | None) -> None:
+        self.errors = []
+        self._wishes: tuple[Source[_T], int | None, float | None] | None = source, key_hash, timeout_s
+        """Until it is entered, since contexts keep a block for longer than its supervisor."""
 
     def __enter__(self) -> _T:
-        self._begin()
+        if not self._wishes:
+            raise RuntimeError(_USED)
+        (source, key_hash, timeout_s), self._wishes = self._wishes, None
         try:
-            held = self._hold(self._gate, self._wishes[0])
-            return held[0] if held else self._wait(self._gate, *self._wishes)
+            return (
+                held[0] if (held := source._hold(self, key_hash)) else source._take(self, key_hash, timeout_s)
+            )
         except BaseException:
-            self._exit(None)
+            self.end(None)
             raise
 
-    __exit__ = native_method("_exit")
+    __exit__ = Ending.end
 
     async def __aenter__(self) -> _T:
-        self._begin()
+        if not self._wishes:
+            raise RuntimeError(_USED)
+        (source, key_hash, timeout_s), self._wishes = self._wishes, None
         try:
-            held = self._hold(self._gate, self._wishes[0])
-            return held[0] if held else await self._wait_async(self._gate, *self._wishes)
+            held = source._hold(self, key_hash)
+            return held[0] if held else await source._take_async(self, key_hash, timeout_s)
         except BaseException:
-            self._exit(None)
+            self.end(None)
             raise
 
     async def __aexit__(self, kind: object = None, *_: object) -> None:
-        self._exit(kind)
+        self.end(kind)

@@ -16,6 +16,7 @@ from typing import Generic, TypeVar
 from xxhash import xxh3_64_intdigest
 
 from oarlock._controller.supervision.replica import Replica
+from oarlock._native import smallest_set
 
 _T = TypeVar("_T")
 _SLACK_BLOCKS = 8
@@ -48,12 +49,9 @@ class _Table(Generic[_T]):
         if key_hash is not None:
             home = self._homes.get(bucket := hash((key_hash,)) % _BUCKETS) or self._find_home(bucket)
             excess = len(home.blocks.open) - _SLACK_BLOCKS
-            if excess < 0 or excess < 2 * min(map(len, blocks)):
+            if excess < 0 or excess < 2 * len(blocks[smallest_set(blocks, 0)]):
                 return home
-        if not blocks[first := turn % size]:
-            return replicas[first]
-        counts = list(map(len, blocks))
-        return replicas[(counts + counts).index(min(counts), first) % size]
+        return replicas[smallest_set(blocks, turn)]
 
     def _find_home(self, bucket: int) -> Replica[_T]:
         home = self._homes[bucket] = max(

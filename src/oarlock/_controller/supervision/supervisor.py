@@ -77,7 +77,7 @@ def _hand_over(replica: Replica[_T], gate: Gate, key_hash: int | None, is_inner:
         note_inside(gate)
     blocks = replica.blocks
     blocks.note_caller(gate, replica.session._streams.exclusive)
-    gate.afterwards += blocks.outcomes.append, (key_hash, replica.is_shunned, gate.closed, gate.errors)
+    gate.afterwards.extend((blocks.outcomes.append, (key_hash, replica.is_shunned, gate.closed, gate.errors)))
     return replica.value
 
 
@@ -193,7 +193,7 @@ class Supervisor(Generic[_T]):
         """
         if timeout_s is not None and not timeout_s >= 0:
             raise ValueError(f"timeout_s must be a number of seconds, or None, not {timeout_s!r}")
-        return Use(self._hold, self._take, self._take_async, None if key is None else hash(key), timeout_s)
+        return Use(self, None if key is None else hash(key), timeout_s)
 
     def eject(self, state: _T, reason: str) -> None:
         """Has the session for which `set_up` returned `state` replaced. Never blocks.
