@@ -42,6 +42,7 @@ from oarlock._native.settling import *
 from oarlock._native.sigterm import *
 from oarlock._native.socket_exchange import *
 from oarlock._native.stacks import *
+from oarlock._native.steps import *
 from oarlock._native.stopwatch import *
 from oarlock._native.timeline import *
 from oarlock._native.tls import *

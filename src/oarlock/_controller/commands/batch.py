@@ -35,6 +35,8 @@ def _sync_for(ranks: Ranks) -> Frame:
 
 
 class Batch(Held):
+    __slots__ = ()
+
     def issue_at_once(self) -> bool:
         """For the commonest steps, if nothing is in their way. It never blocks. `issue` has the rules."""
         queue, sequencer = self.queue, self.queue.sequencer

@@ -25,14 +25,14 @@ from oarlock._controller.commands.tickets import MustPush, ticket
 from oarlock._controller.commands.waiting_fetches import CANCELLED, Fetching, Unasked
 from oarlock._controller.commands.window import Look
 from oarlock._protocol import commands
-from oarlock._protocol.commands import BLOCK_PREFIX, CALL, FETCH, IN_STEP, MIN_COST_BYTES, SEND
+from oarlock._protocol.commands import CALL, FETCH, MIN_COST_BYTES, SEND
 from oarlock.errors import Refused
 
 BROKEN_OFF = Reason(CancelledError, "an exception ended its `step()` block, so a command ran on no worker")
 WAIT_AFTER = "a step is issued as its block ends, so wait for results after the `step()` block"
 MOST_BYTES = 14 << 20
 """All of a step must fit the window at once. Each command counts `MIN_COST_BYTES` beside its payload."""
-_INLINE_BYTES, _ALWAYS_INLINE_BYTES = 6 << 20, 1024
+HELD_BYTES, _ALWAYS_INLINE_BYTES = 6 << 20, 1024
 """Once a step has the first, it pushes all arguments beyond the second."""
 USE_AFTER = "a step's results can be used only by that step's own calls, until it has been issued"
 OUTLIVED = (
@@ -189,6 +189,26 @@ def holder_of(ref: Ref) -> Held | None:
 
 
 class Held:
+    """native/steps.c copies a blank one, as it does a `Call` and a `HeldRef`. So no new slot may be mutable."""
+
+    __slots__ = (
+        "fetches",
+        "has_calls",
+        "is_elaborate",
+        "is_held",
+        "is_open",
+        "items",
+        "number",
+        "outer",
+        "paused_s",
+        "place",
+        "queue",
+        "quiet_ticks",
+        "size_bytes",
+        "thread",
+        "unit",
+    )
+
     def __init__(self, queue: Queue, number: int, outer: Held | None) -> None:
         self.queue, self.number, self.outer, self.thread = queue, number, outer, get_ident()
         self.is_held = self.is_open = True
@@ -217,28 +237,14 @@ class Held:
 
     def room_bytes(self) -> int:
         """The most that may travel in its next command."""
-        left_bytes = (self.outer.room_bytes() if self.outer else _INLINE_BYTES) - self.size_bytes
+        left_bytes = (self.outer.room_bytes() if self.outer else HELD_BYTES) - self.size_bytes
         return max(left_bytes, _ALWAYS_INLINE_BYTES)
 
-    def hold_plain(self, kind: int, payload: list[Any], ranks: Ranks, args: tuple[Any, ...]) -> Ref | None:
+    def hold_plain(self, kind: int, payload: list[Any], ranks: Ranks, args: tuple[Any, ...]) -> Any:
         """For what `marshal_positional` gave. Raises `MustPush` if there is no room for it."""
-        queue, size_bytes = self.queue, len(whole := b"".join(payload))
-        if size_bytes > _ALWAYS_INLINE_BYTES and size_bytes > self.room_bytes():
+        if len(whole := b"".join(payload)) > self.room_bytes():
             raise MustPush
-        source, size_bytes = (kind, whole, ranks, args), size_bytes + MIN_COST_BYTES
-        if ranks.mask or queue.busy.open_blocks or deadlines.get() or ticket.get():
-            ref: Ref | None = self.hold(Prepared(kind, 0, whole, ranks, (), None, args), source=source)
-            return ref
-        ref = None if kind == SEND else HeldRef(queue, ranks, self)
-        frame = IN_STEP, 0, BLOCK_PREFIX.pack(self.number, kind) + whole, ranks
-        call = Call(source, self.number, 0, ref, frame)
-        # With no call among them, neither Ctrl-C nor the block's end can part these.
-        if self.is_open and not queue.generation.cause and self.size_bytes + size_bytes <= MOST_BYTES:
-            self.has_calls, self.quiet_ticks, self.place = True, 0, self.place or queue.shared.place
-            self.size_bytes += size_bytes
-            self.items += [call]
-            return ref
-        return self.hold(call.prepared)  # type: ignore[no-any-return]
+        return self.hold(Prepared(kind, 0, whole, ranks, (), None, args), source=(kind, whole, ranks, args))
 
     def submit(self, prepared: Prepared, room_bytes: int, brought: Brought | None) -> Any:
         """Copies or pushes its payload. Returns the ref, if it has a result."""
@@ -301,7 +307,7 @@ class Held:
                 if self.follows_calls():
                     queue.shared.check_later_call(brought)
             if deadlines.get() or not payload:
-                self._note_deadline(prepared)
+                self._note_deadline(prepared.waiting_since_s, not payload)
             self.place = self.place or queue.shared.place
             self.is_elaborate |= bool(refs or staged or brought)
             # With no call among them, Ctrl-C cannot part these.
@@ -309,16 +315,22 @@ class Held:
             self.items += calls
         return ref
 
-    def _note_deadline(self, prepared: Prepared) -> None:
+    def note_deadline(self) -> None:
+        """For a plain call that native code is about to hold."""
+        with self.queue.exclusive.lock:
+            if self.is_open:
+                self._note_deadline(0, False)
+
+    def _note_deadline(self, waiting_since_s: float, is_empty: bool) -> None:
         self.unit = unit = self.unit or Unit()
         gate, own, timeout_s = self.queue.gate, ticket.get(), self.queue.timeout_s()
-        waited_s = gate.waited_s(prepared.waiting_since_s) if gate else 0
-        expiry_s = (own.called_s if own else prepared.waiting_since_s or time.monotonic()) + timeout_s
+        waited_s = gate.waited_s(waiting_since_s) if gate and (own or waiting_since_s) else 0
+        expiry_s = (own.called_s if own else waiting_since_s or time.monotonic()) + timeout_s
         expiry_s -= self.paused_s
         unit.has_waited |= waited_s > 0
         if expiry_s < unit.expiry_s:
             unit.expiry_s, unit.timeout_s = expiry_s, timeout_s
-        if not (prepared.payload or unit.reason):
+        if is_empty and not unit.reason:
             if not gate or waited_s <= timeout_s or gate.pushes.is_in_a_block():
                 raise MustPush
             unit.reason = expired(unit)
