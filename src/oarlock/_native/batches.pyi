@@ -19,7 +19,7 @@ class BatchWriter:
         """In one step, moves each stream's frames to every outlet. Returns whether any took only a part.
 
         For one thread at a time. A busy process leaves small batches to the thread of parcels.pyi. If a link
-        takes only part of those, that sets `is_stuck` and has `timer` expire, and the next call takes them back.
+        takes only a part, that sets `is_stuck` and has `timer` expire. The next call queues the rest.
         """
 
     def take_back(self) -> bool:

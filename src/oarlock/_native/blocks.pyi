@@ -17,7 +17,7 @@ class Ending:
     def end(self, kind: object, *_: object) -> None:
         """Safe from Ctrl-C. It takes what `__exit__` does.
 
-        It also takes the block out of `inside`. Copies of the context keep it, which shows who has outlived it.
+        It also takes the block out of `inside`. Copies of the context keep it, which shows who outlives it.
         """
     def end_and_finish(self, kind: object, *_: object) -> None:
         """`end`, then a subclass's `finish(kind)`, and always its `let_go()`: twice, if that raises."""

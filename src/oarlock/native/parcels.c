@@ -10,7 +10,7 @@
 #include <sys/timerfd.h>
 
 enum {
-    BUSY_GAP_NS = 400000, /* The mean time between writes. */
+    BUSY_GAP_NS = 400000, /* The mean time between writes that have others under way. */
     LEAST_OTHERS = 2, /* Unfinished commands that were written earlier. */
     MOST_BYTES = 128 << 10,
     NAP_NS = 50000, /* A nap needs no wake-up, which would cost the caller a fifth of a write. */
@@ -60,9 +60,10 @@ static bool append(Bytes *to, const Parts *all) {
 }
 
 static bool is_busy(size_t frames) {
+    if (all_unfinished < (long long)frames + LEAST_OTHERS) return false;
     int64_t now = now_ns();
     post.gap_ns += (MIN(now - post.wrote_at_ns, 8 * BUSY_GAP_NS) - post.gap_ns) / 16, post.wrote_at_ns = now;
-    if (post.gap_ns > BUSY_GAP_NS || all_unfinished < (long long)frames + LEAST_OTHERS) return false;
+    if (post.gap_ns > BUSY_GAP_NS) return false;
     return post.wanted_at_ns = now, true;
 }
 

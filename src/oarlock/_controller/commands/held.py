@@ -189,7 +189,7 @@ def holder_of(ref: Ref) -> Held | None:
 
 
 class Held:
-    """native/steps.c copies a blank one, as it does a `Call` and a `HeldRef`. So no new slot may be mutable."""
+    """native/steps.c copies a blank, as of a `Call` and a `HeldRef`. So no new slot may be mutable."""
 
     __slots__ = (
         "fetches",
