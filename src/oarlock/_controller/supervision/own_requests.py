@@ -7,7 +7,7 @@ import contextlib
 import inspect
 import itertools
 from collections.abc import Callable, Iterator
-from typing import Any, cast
+from typing import Any
 
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.commands.sequencer import step_of_entry
@@ -65,7 +65,7 @@ def call_and_wait(fn: Callable[..., object], session: Session, state: object, *a
 def _await_refs(returned: object, session: Session, state: object) -> None:
     by_holders: dict[tuple[int, ...], list[Ref]] = {}
     for ref in _refs_in(returned, {id(state), id(session)}, _DEPTH):
-        if cast(Any, ref.queue).streams is session._streams:
+        if ref.queue.generation is session._generation:
             by_holders.setdefault(tuple(ref.holders.order), []).append(ref)
     errors = []
     for ranks, refs in by_holders.items():
