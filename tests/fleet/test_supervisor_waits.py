@@ -230,12 +230,14 @@ def test_ctrl_c_at_any_step_of_a_wait_leaves_the_supervisor_working(call):
 
 def test_a_forked_child_neither_closes_nor_waits_for_its_parents_supervisor():
     source = """
-        import os, sys, warnings, oarlock
+        import faulthandler, os, signal, sys, warnings, oarlock
         from tests.support.fleet import state_of
         warnings.simplefilter("ignore", DeprecationWarning)
         with oarlock.Supervisor(lambda session: session, 1, standby=1) as supervisor:
             session = state_of(supervisor)
             if not os.fork():
+                faulthandler.register(signal.SIGALRM, chain=True)  # A hang then shows its stack.
+                signal.alarm(50)
                 try:
                     supervisor.replace()
                 except RuntimeError as error:

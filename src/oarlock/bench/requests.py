@@ -12,7 +12,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated
 
@@ -25,11 +25,22 @@ from .meters import Figures, percentile
 from .options import Each, Hosts, Json, Seed, Transport, Workers, choose_seed, parse_layout, report
 from .workload import require
 
-_WARM_UP_S, _START_S = 0.3, 600
+_WARM_UP_S, _START_S, _DEADLINE_S = 0.4, 600, 60
 
 
 def total(x: int) -> int:
     return int(oarlock.allreduce(np.full(256, x + oarlock.rank()))[0])
+
+
+def total_with(tokens: np.ndarray, x: int) -> int:
+    return total(x + int(tokens[-1]) - len(tokens) + 1)
+
+
+def _plans(seed: int) -> Iterator[tuple[int, list[np.ndarray]]]:
+    """Each is a key, of which a few are far busier than the rest, and the tokens of each step."""
+    chance, tokens = random.Random(seed), np.arange(8192)
+    sizes = [[chance.choice([16, 16, 512, 8192]), *[1] * chance.randrange(4)] for _ in range(4096)]
+    return itertools.cycle([(int(chance.paretovariate(0.3)), [tokens[:n] for n in each]) for each in sizes])
 
 
 class _Clients:
@@ -37,7 +48,7 @@ class _Clients:
 
     def __init__(self, supervisor: oarlock.Supervisor[oarlock.Session], workers: int, count: int, seed: int):
         self._use, self._workers, self._count = supervisor.use, workers, count
-        self._inputs = itertools.count(random.Random(seed).getrandbits(40))
+        self._inputs, self._plans = itertools.count(random.Random(seed).getrandbits(40)), _plans(seed)
         self._waits_s: list[float] = []
 
     def _note(self, x: int, answer: int, began_s: float) -> float:
@@ -64,10 +75,24 @@ class _Clients:
                         ref = await session.aio.call(total, x := next(self._inputs))
                     now_s = self._note(x, await ref.aio.get(), now_s)
 
-        async def run() -> None:
-            await asyncio.gather(*map(client, [time.perf_counter()] * self._count))
+        asyncio.run(self._gather(client))
 
-        asyncio.run(run())
+    def mixed(self, until_s: float) -> None:
+        """From tasks, with keys and deadlines. Each step of a request counts as one."""
+
+        async def client(now_s: float) -> None:
+            while now_s < until_s:
+                key, steps = next(self._plans)
+                async with self._use(key) as session:
+                    for tokens in steps:
+                        async with session.deadline(_DEADLINE_S), session.step():
+                            ref = await session.aio.call(total_with, tokens, x := next(self._inputs))
+                        now_s = self._note(x, await ref.aio.get(), now_s)
+
+        asyncio.run(self._gather(client))
+
+    async def _gather(self, client: Callable[[float], Awaitable[None]]) -> None:
+        await asyncio.gather(*map(client, [time.perf_counter()] * self._count))
 
     def measure(self, name: str, run: Callable[[float], None], duration_s: float) -> Figures:
         run(time.perf_counter() + min(_WARM_UP_S, duration_s))
@@ -136,5 +161,6 @@ def requests(
             name = f"replicas_{count}"
             figures |= load.measure(f"{name}_tasks", load.tasks, duration)
             figures |= load.measure(f"{name}_threads", load.threads, duration)
+            figures |= load.measure(f"{name}_mixed", load.mixed, duration)
             figures[f"{name}_idle_cores"] = _idle_cores(min(duration, 1))
             figures[f"{name}_own_threads"] = threading.active_count()
