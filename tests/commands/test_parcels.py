@@ -53,7 +53,7 @@ def seem_busy():
                 writer.write({0: [b""]}, ())
             if are_writes_left():
                 return
-            parcels.deliveries.start_if_wanted()
+            parcels.start_if_wanted()
     raise TimeoutError
 
 
@@ -62,7 +62,7 @@ def busy(monkeypatch):
     monkeypatch.setattr(parcels, "usable_cores", lambda: 2)
     _others = unfinished(100)
     yield
-    parcels.deliveries.stop()
+    parcels.stop()
 
 
 @with_and_without_tls
@@ -91,7 +91,7 @@ def test_links_that_fill_up_get_all_in_order_whoever_writes(busy, tls):
                 if chance.random() < 0.1:
                     writer.take_back()
                 elif chance.random() < 0.1:
-                    parcels.deliveries.stop()
+                    parcels.stop()
             catch_up()
             set_timer(writer.timer, 0)
             while not any(each.unsent for each in channels):  # Only one link is read.

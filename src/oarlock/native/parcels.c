@@ -10,7 +10,9 @@
 #include <sys/timerfd.h>
 
 enum {
-    BUSY_GAP_NS = 400000, /* The mean time between writes that have others under way. */
+    /* The mean time between writes that have others under way. One session's batches on their timer are
+ further apart. */
+    BUSY_GAP_NS = 750000,
     LEAST_OTHERS = 2, /* Unfinished commands that were written earlier. */
     MOST_BYTES = 128 << 10,
     NAP_NS = 50000, /* A nap needs no wake-up, which would cost the caller a fifth of a write. */
@@ -21,7 +23,7 @@ static struct {
     pthread_mutex_t lock;
     pthread_cond_t has_work, has_let_go;
     Parcel *first, *last;
-    enum { DISMISSED, CALLED, AT_WORK } thread;
+    enum { ABSENT, CALLED, AT_WORK, DISMISSED } thread;
     /* Under the GIL alone. */
     int64_t wrote_at_ns, gap_ns, wanted_at_ns;
     bool took_last;
@@ -157,16 +159,23 @@ static PyObject *py_deliver_parcels(PyObject *module, ARGUMENTS) {
             nanosleep(&(struct timespec){.tv_nsec = NAP_NS}, NULL), naps++;
             pthread_mutex_lock(&post.lock);
         }
+    post.thread = ABSENT;
     pthread_mutex_unlock(&post.lock);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
-static PyObject *py_expect_deliveries(PyObject *module, ARGUMENTS) {
-    PyObject *is_expected;
-    PARSE("o", &is_expected);
+static PyObject *py_call_deliverer(PyObject *module, ARGUMENTS) {
     pthread_mutex_lock(&post.lock);
-    post.thread = is_expected == Py_True ? CALLED : DISMISSED;
+    bool is_absent = post.thread == ABSENT;
+    if (is_absent) post.thread = CALLED;
+    pthread_mutex_unlock(&post.lock);
+    return PyBool_FromLong(is_absent);
+}
+
+static PyObject *py_dismiss_deliverer(PyObject *module, ARGUMENTS) {
+    pthread_mutex_lock(&post.lock);
+    if (post.thread != ABSENT) post.thread = DISMISSED;
     pthread_mutex_unlock(&post.lock);
     pthread_cond_signal(&post.has_work);
     Py_RETURN_NONE;
@@ -180,11 +189,9 @@ static PyObject *py_has_wanted_deliveries(PyObject *module, ARGUMENTS) {
 
 static PyObject *py_are_writes_left(PyObject *module, ARGUMENTS) { return PyBool_FromLong(post.took_last); }
 
-static PyMethodDef functions[] = {EXPORT(deliver_parcels),
-                                  EXPORT(expect_deliveries),
-                                  EXPORT(has_wanted_deliveries),
-                                  EXPORT(are_writes_left),
-                                  {NULL}};
+static PyMethodDef functions[] = {EXPORT(deliver_parcels),   EXPORT(call_deliverer),
+                                  EXPORT(dismiss_deliverer), EXPORT(has_wanted_deliveries),
+                                  EXPORT(are_writes_left),   {NULL}};
 ON_IMPORT(module) {
     return reset(), pthread_atfork(NULL, NULL, reset) || PyModule_AddFunctions(module, functions);
 }

@@ -18,7 +18,7 @@ from time import monotonic
 from typing import Protocol
 
 from oarlock._compat.threads import holding
-from oarlock._controller.commands.parcels import deliveries
+from oarlock._controller.commands import parcels
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.results import Results
 from oarlock._controller.exhaustion import ending_for
@@ -360,7 +360,7 @@ class CommandLinks:
     def tick(self) -> None:
         """Due at every ping, once all hosts have started. Lets the monitor notice a silent link."""
         self._go_on()
-        deliveries.start_if_wanted()
+        parcels.start_if_wanted()
         self._batch_ns = _CROWDED_BATCH_NS if any(host.is_crowded for host in self._hosts) else _BATCH_NS
         if self._writer.shared_writes > _WRITES_ALONE:
             self._add_helper()
@@ -402,7 +402,7 @@ class CommandLinks:
         self._writer.dismiss()
         for helper in self._helpers:
             helper.join()
-        deliveries.stop()
+        parcels.stop()
         with self._lock:
             with contextlib.suppress(MemoryError):
                 self._writer.take_back()
