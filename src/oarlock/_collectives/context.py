@@ -21,7 +21,7 @@ from oarlock._collectives.p2p import PointToPoint
 from oarlock._collectives.permits import is_inherited
 from oarlock._collectives.uniform import Plans
 from oarlock._health.stream_health import StreamHealth
-from oarlock._native import begin_command, current_permit
+from oarlock._native import begin_command, current_permit, worlds_by_stream
 from oarlock._store.client import Store
 
 
@@ -73,6 +73,7 @@ class _Worker:
             if health not in _contexts:
                 links, memory = self._links.for_stream(health), NodeMemory(self._memory_fd, health)
                 _contexts[health] = Context(health, self.store, links, memory)
+                worlds_by_stream[health] = _contexts[health].communicator
         return _contexts[health]
 
     def _bar_collectives(self) -> None:

@@ -43,7 +43,7 @@ from oarlock._collectives.kernels import result_type
 from oarlock._collectives.plan import Plan
 from oarlock._collectives.reduce_scatter import reduce_scatter_steps
 from oarlock._compat.signals import saving_signals
-from oarlock._native import fit_steps
+from oarlock._native import fit_steps, set_up_repeats
 
 _MAX_PLANS, _MAX_PLANNED_BYTES = 1024, 8 << 30
 """A plan has a step for each round, which makes it about a 300th of its array."""
@@ -52,6 +52,7 @@ _MOST_FITTED_ROUNDS = 16
 _REDUCE_SCATTER = Pattern("reduce_scatter", scattered=True)
 _NOTHING = np.empty(0, np.uint8)
 _ndarray, _INT64 = np.ndarray, np.dtype(np.int64)
+set_up_repeats(np.empty((2, 3)), saving_signals)
 
 
 class _Call(NamedTuple):
@@ -62,6 +63,8 @@ class _Call(NamedTuple):
     shape: tuple[int, ...] | None
     """Of this member's result, if it gets one."""
     sends: bool
+    source_bytes: int = 0
+    """Of an allreduce. native/runner.c reads these by position."""
 
 
 class Plans:
@@ -91,7 +94,7 @@ class UniformCollectives:
         self.rank = self.ranks.index(comm.health.rank)
         """This worker's position in `ranks`."""
         self.size = len(self.ranks)
-        self._reductions: dict[tuple[object, ...], _Call] = {}
+        self._reductions: dict[tuple[object, ...], _Call] = comm.reductions
         self._plans: dict[tuple[object, ...], _Call] = {}
         self._for_parts: dict[tuple[object, ...], Plan] = {}
         self._barrier: Plan | None = None
@@ -99,10 +102,8 @@ class UniformCollectives:
 
     def allreduce(self, x: Any, op: str = "sum", *, out: Any = None, _name: str = "allreduce") -> Any:
         """Combines the members' `x`. An integer that does not fit raises `OverflowError` on all."""
-        if type(x) is _ndarray and (out is None or not saving_signals):
-            result = new_array(x.shape, x.dtype) if out is None else out
-            if self._comm.repeat(self._reductions, _name, op, x, result):
-                return result
+        if (result := self._comm.repeat(_name, op, x, out)) is not None:
+            return result
         self._finish_pending()
         if type(x) is not _ndarray:
             array = to_overwrite(x) if out is x else as_array(x)
@@ -114,7 +115,7 @@ class UniformCollectives:
         dtype, shape = source.dtype, source.shape
         if not dtype.isnative:
             return self.allreduce(self._native(source), op, out=out, _name=_name)
-        plan, result_dtype, _, _ = self._reduction(_name, op, dtype, shape)
+        plan, result_dtype, *_ = self._reduction(_name, op, dtype, shape)
         dtype = _with_metadata(result_dtype, dtype)
         in_place = not saving_signals
         result = new_array(shape, dtype) if out is None else destination(out, dtype, shape, source, in_place)
@@ -167,8 +168,8 @@ class UniformCollectives:
             plan = self._comm.plan(
                 f"{name}({op}) of {dtype} {shape}", allreduce_steps, op, dtype, count, recounts=True
             )
-            self._budget.make_room(self, count * dtype.itemsize)
-            call = self._reductions[key] = _Call(plan, result_type(op, dtype), shape, True)
+            self._budget.make_room(self, size_bytes := count * dtype.itemsize)
+            call = self._reductions[key] = _Call(plan, result_type(op, dtype), shape, True, size_bytes)
         return call
 
     def _share_counts(self, name: str, rows: np.ndarray, counts: list[int]) -> np.ndarray:
@@ -229,7 +230,7 @@ class UniformCollectives:
         return contiguous(array, self._health.moved, array.dtype.newbyteorder("="))
 
     def _forget_plans(self) -> None:
-        self._reductions.clear()
+        self._comm.forget_reductions()
         self._plans.clear()
         self._for_parts.clear()
 
@@ -258,7 +259,7 @@ class UniformCollectives:
                 self, x.nbytes * (1 if pattern.scattered or pattern.from_root else self.size)
             )
             call = self._plans[key] = self._plan(pattern, option, x.dtype, x.shape)
-        plan, dtype, shape, sends = call
+        plan, dtype, shape, sends, _ = call
         source = contiguous(x, self._health.moved) if sends else _NOTHING
         if shape is None:
             self._comm.run(plan, source, _NOTHING)

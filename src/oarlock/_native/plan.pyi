@@ -52,6 +52,7 @@ class Runner:
     running: Any
     entered_ns: int
     compared: int
+    reductions: dict[tuple[object, ...], Any]
 
     def __init__(
         self,
@@ -81,8 +82,22 @@ class Runner:
     def run_at(self, plan: tuple[Any, ...], address: int, /) -> None:
         """In place. The caller vouches for the memory, and keeps it alive."""
 
-    def repeat(self, calls: dict[Any, Any], name: str, op: str, x: Any, out: Any, /) -> bool:
-        """Runs the plan in `calls[name, op, x.dtype, x.shape]`, whose second item is the result's dtype.
+    def repeat(self, name: str, op: str, x: Any, out: Any, /) -> Any:
+        """Runs the `_Call` in `reductions[name, op, x.dtype, x.shape]`, and returns `out` or a new array.
 
-        Returns False at once if there is none, or if `x` and `out` cannot be used as they are.
+        Returns None at once if there is none, or if `x` and `out` cannot be used as they are.
         """
+
+    def forget_reductions(self) -> None: ...
+
+worlds_by_stream: dict[object, Runner]
+"""By the health of a stream, the runner of its group of all workers."""
+
+def allreduce_or(general: Callable[..., Any], /, *args: Any, **named: Any) -> Any:
+    """`repeat` on the caller's stream, with the arguments of `allreduce`. If that declines, calls `general`."""
+
+def set_up_repeats(sample: object, saving_signals: set[int], /) -> bool:
+    """Returns whether that array is laid out as NumPy 2's are. Until one is, `repeat` always declines.
+
+    It also declines to write to an `out` while `saving_signals` has any.
+    """

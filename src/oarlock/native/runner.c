@@ -12,16 +12,17 @@ enum { STEPS, SCRATCH_MEMORY, FINGERPRINT, UNLINKED, SCHEDULE_FIELDS };
 enum { AGREED, OWN_DISTANCE, MEASURE_AT_NS }; /* As in `Resources.conditions`. */
 /* As in status_table.py. */
 enum { MOVED_NS = 8, IDLE = 9, WAITING = 10, THREAD = 26, RUNS_ALONE = 27, IN_COLLECTIVE = 47 };
-enum { DTYPE, SHAPE, COMMAND, PENDING, SPANS, CAUSE, NAMES };
+enum { DTYPE_NAME, SHAPE_NAME, COMMAND, PENDING, SPANS, CAUSE, ALLREDUCE, SUM, OP_NAME, OUT, NAMES };
 static PyObject *names[NAMES];
 
 typedef struct {
     PyObject_HEAD
     Py_buffer words, lease, in_collective, conditions, version, cursor, counts, members;
-    PyObject *health, *worker, *running;
+    PyObject *health, *worker, *running, *reductions, *last;
     long long spin_ns, overlapping_spin_ns, entered_ns, compared;
     int borrows_slots;
 } Runner;
+static PyTypeObject RunnerType;
 
 static int init(Runner *self, PyObject *args, PyObject *keywords) {
     PyObject *health, *worker;
@@ -30,6 +31,7 @@ static int init(Runner *self, PyObject *args, PyObject *keywords) {
                           &self->counts, &self->members, &self->spin_ns, &self->overlapping_spin_ns,
                           &self->borrows_slots))
         return -1;
+    if (!(self->reductions = PyDict_New())) return -1;
     self->health = Py_NewRef(health), self->worker = Py_NewRef(worker);
     return 0;
 }
@@ -38,6 +40,8 @@ static void destroy(Runner *self) {
     for (Py_buffer *each = &self->words; each <= &self->members; each++) PyBuffer_Release(each);
     Py_XDECREF(self->health);
     Py_XDECREF(self->worker);
+    Py_XDECREF(self->reductions);
+    Py_XDECREF(self->last);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -150,28 +154,114 @@ static PyObject *py_run_at(Runner *self, ARGUMENTS) {
     return run(self, plan, &memory, &memory) ? Py_NewRef(Py_None) : NULL;
 }
 
-static PyObject *py_repeat(Runner *self, ARGUMENTS) {
-    PyObject *calls, *name, *op, *x, *out;
-    PARSE("ooooo", &calls, &name, &op, &x, &out);
-    Owned *dtype = PyObject_GetAttr(x, names[DTYPE]), *shape = PyObject_GetAttr(x, names[SHAPE]);
-    Owned *key =
-        dtype && shape && Py_IS_TYPE(out, Py_TYPE(x)) ? PyTuple_Pack(4, name, op, dtype, shape) : NULL;
-    Owned *call = key ? Py_XNewRef(PyDict_GetItem(calls, key)) : NULL;
-    Owned *out_dtype = call && out != x ? PyObject_GetAttr(out, names[DTYPE]) : Py_XNewRef(dtype);
-    Owned *out_shape = call && out != x ? PyObject_GetAttr(out, names[SHAPE]) : Py_XNewRef(shape);
-    Buffer source = {0}, result = {0};
-    if (!call || !out_shape || out_dtype != PyTuple_GetItem(call, 1) ||
-        PyObject_RichCompareBool(out_shape, shape, Py_EQ) != 1 ||
-        !parse(args + 3, 2, "rw", &source, &result) ||
-        (out != x && source.buf < result.buf + result.len && result.buf < source.buf + source.len)) {
-        PyErr_Clear();
-        Py_RETURN_FALSE;
-    }
-    return run(self, PyTuple_GET_ITEM(call, 0), &source, &result) ? Py_NewRef(Py_True) : NULL;
+/* The start of every array in NumPy 2's binary interface. Asking for these as attributes, and for the memory
+   as a buffer, took a twentieth of a small sum where workers share cores. */
+typedef struct {
+    PyObject_HEAD
+    char *data;
+    int dimensions;
+    Py_ssize_t *shape, *strides;
+    PyObject *base, *dtype;
+    int flags;
+} Array;
+enum { C_CONTIGUOUS = 1, WRITEABLE = 0x400 };
+enum { NAME, OP, DTYPE, SHAPE, KEY_FIELDS }; /* As in uniform.py. */
+enum { PLAN, RESULT_DTYPE, RESULT_SHAPE, SENDS, SOURCE_BYTES, CALL_FIELDS };
+
+static PyObject *array_type, *saving_signals, *worlds;
+
+static bool is_array(PyObject *object, int flags) {
+    return (PyObject *)Py_TYPE(object) == array_type && (((Array *)object)->flags & flags) == flags;
 }
 
-static PyMethodDef methods[] = {EXPORT(run), EXPORT(run_at), EXPORT(repeat), {NULL}};
+static bool has_shape(Array *array, PyObject *shape) {
+    if (array->dimensions != PyTuple_GET_SIZE(shape)) return false;
+    for (int i = 0; i < array->dimensions; i++)
+        if (array->shape[i] != PyLong_AsSsize_t(PyTuple_GET_ITEM(shape, i))) return false;
+    return true;
+}
+
+/* Returns (key, call), or NULL. A layer's sums are all alike, so the last one is tried first. */
+static PyObject *find_call(Runner *self, PyObject *name, PyObject *op, Array *x) {
+    PyObject **last = self->last ? &PyTuple_GET_ITEM(PyTuple_GET_ITEM(self->last, 0), 0) : NULL;
+    if (last && last[NAME] == name && last[OP] == op && last[DTYPE] == x->dtype && has_shape(x, last[SHAPE]))
+        return Py_NewRef(self->last);
+    Owned *shape = PyUnicode_CheckExact(op) ? PyObject_GetAttr((PyObject *)x, names[SHAPE_NAME]) : NULL;
+    Owned *key = shape ? PyTuple_Pack(KEY_FIELDS, name, op, x->dtype, shape) : NULL;
+    Owned *call = key ? Py_XNewRef(PyDict_GetItem(self->reductions, key)) : NULL;
+    bool is_call = call && PyTuple_Check(call) && PyTuple_GET_SIZE(call) == CALL_FIELDS;
+    PyObject *found = is_call ? PyTuple_Pack(2, key, call) : NULL;
+    if (found) Py_XSETREF(self->last, Py_NewRef(found));
+    return found;
+}
+
+/* Returns the result. If it returns NULL with no error, it has done nothing. */
+static PyObject *repeat(Runner *self, PyObject *name, PyObject *op, PyObject *source, PyObject *out) {
+    if (!is_array(source, C_CONTIGUOUS) || (out != Py_None && PySet_GET_SIZE(saving_signals))) return NULL;
+    Array *x = (Array *)source;
+    Owned *found = find_call(self, name, op, x);
+    if (!found) return NULL;
+    PyObject *shape = PyTuple_GET_ITEM(PyTuple_GET_ITEM(found, 0), SHAPE),
+             **call = &PyTuple_GET_ITEM(PyTuple_GET_ITEM(found, 1), 0);
+    if (x->dtype != call[RESULT_DTYPE]) return NULL;
+    Owned *result = out == Py_None ? PyObject_Vectorcall(array_type, (PyObject *[]){shape, x->dtype}, 2, NULL)
+                                   : Py_NewRef(out);
+    Array *y = (Array *)result;
+    Py_ssize_t size = PyLong_AsSsize_t(call[SOURCE_BYTES]);
+    if (!y || !is_array(result, C_CONTIGUOUS | WRITEABLE) || y->dtype != x->dtype || !has_shape(y, shape) ||
+        (y != x && x->data < y->data + size && y->data < x->data + size))
+        return NULL;
+    /* The extra reference is a buffer's: with it, `resize` refuses as it did. */
+    Owned *held = Py_NewRef(source);
+    Py_buffer from = {.buf = x->data, .len = size}, to = {.buf = y->data, .len = size};
+    return run(self, call[PLAN], &from, &to) ? Py_NewRef(result) : NULL;
+}
+
+static PyObject *py_repeat(Runner *self, ARGUMENTS) {
+    REQUIRE(arg_count == 4 && self->health);
+    return repeat(self, args[0], args[1], args[2], args[3]) ?: PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *py_forget_reductions(Runner *self, ARGUMENTS) {
+    REQUIRE(self->health);
+    Py_CLEAR(self->last);
+    PyDict_Clear(self->reductions);
+    Py_RETURN_NONE;
+}
+
+static PyObject *py_allreduce_or(PyObject *module, ARGUMENTS, PyObject *keywords) {
+    REQUIRE(arg_count);
+    PyObject *health = callers_health(), *op = arg_count == 3 ? args[2] : names[SUM], *out = Py_None;
+    Owned *world = health ? Py_XNewRef(PyDict_GetItem(worlds, health)) : NULL;
+    bool is_usual = world && PyObject_TypeCheck(world, &RunnerType) && (arg_count == 2 || arg_count == 3);
+    for (Py_ssize_t i = 0; keywords && i < PyTuple_GET_SIZE(keywords); i++) {
+        PyObject *keyword = PyTuple_GET_ITEM(keywords, i);
+        if (keyword == names[OUT]) out = args[arg_count + i];
+        else if (keyword == names[OP_NAME] && arg_count == 2) op = args[arg_count + i];
+        else is_usual = false;
+    }
+    PyObject *result = is_usual ? repeat((Runner *)world, names[ALLREDUCE], op, args[1], out) : NULL;
+    if (result || PyErr_Occurred()) return result;
+    return PyObject_Vectorcall(args[0], args + 1, arg_count - 1, keywords);
+}
+
+static PyObject *py_set_up_repeats(PyObject *module, ARGUMENTS) {
+    REQUIRE(arg_count == 2 && PySet_Check(args[1]));
+    Array *sample = (Array *)args[0];
+    Buffer view = {0};
+    Owned *dtype = PyObject_GetAttr(args[0], names[DTYPE_NAME]);
+    if (!dtype || PyObject_GetBuffer(args[0], &view, PyBUF_ND)) return NULL;
+    bool is_known = Py_TYPE(sample)->tp_basicsize >= (Py_ssize_t)sizeof *sample && sample->data == view.buf &&
+                    sample->dimensions == view.ndim && sample->dtype == dtype;
+    if (is_known) array_type = Py_NewRef(Py_TYPE(sample)), saving_signals = Py_NewRef(args[1]);
+    return PyBool_FromLong(is_known);
+}
+
+static PyMethodDef methods[] = {EXPORT(run), EXPORT(run_at), EXPORT(repeat), EXPORT(forget_reductions), {NULL}};
+static PyMethodDef functions[] = {
+    {"allreduce_or", (PyCFunction)py_allreduce_or, METH_FASTCALL | METH_KEYWORDS}, EXPORT(set_up_repeats), {NULL}};
 static PyMemberDef members[] = {{"running", T_OBJECT_EX, offsetof(Runner, running), READONLY},
+                                {"reductions", T_OBJECT_EX, offsetof(Runner, reductions), READONLY},
                                 {"compared", T_LONGLONG, offsetof(Runner, compared)},
                                 {"entered_ns", T_LONGLONG, offsetof(Runner, entered_ns), READONLY},
                                 {NULL}};
@@ -184,8 +274,9 @@ static PyTypeObject RunnerType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._nativ
                                   .tp_methods = methods,
                                   .tp_members = members};
 ON_IMPORT(module) {
-    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause"};
+    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause", "allreduce", "sum", "op", "out"};
     for (int i = 0; i < NAMES; i++)
         if (!(names[i] = PyUnicode_InternFromString(texts[i]))) return -1;
-    return PyModule_AddType(module, &RunnerType) || ADD_NUMBER(module, MAX_MEMBERS);
+    return !(worlds = PyDict_New()) || PyModule_AddObjectRef(module, "worlds_by_stream", worlds) ||
+           PyModule_AddFunctions(module, functions) || PyModule_AddType(module, &RunnerType) || ADD_NUMBER(module, MAX_MEMBERS);
 }
