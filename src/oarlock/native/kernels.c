@@ -150,9 +150,36 @@ bool enter_default_mode(fenv_t *callers) {
     return !in_default_mode() && !fegetenv(callers) && !fesetenv(FE_DFL_ENV);
 }
 
+#if defined(__x86_64__)
+#include <immintrin.h>
+/* The last step of a sum of bfloat16, in registers. It takes half the time of `bf16`. `items` is whole 16s.
+ */
+__attribute__((target("avx2"))) static void finish_bf16(char *out, const char **sources, size_t count,
+                                                        size_t items) {
+    for (size_t at = 0; at < items; at += 16) {
+        const __m256_u *first = (const __m256_u *)sources[0] + at / 8;
+        __m256 totals[] = {first[0], first[1]};
+        for (size_t s = 1; s < count; s++)
+            for (int i = 0; i < 2; i++) totals[i] += ((const __m256_u *)sources[s] + at / 8)[i];
+        __v8su rounded[2];
+        for (int i = 0; i < 2; i++) {
+            __v8su bits =
+                (__v8su)_mm256_blendv_ps(totals[i], _mm256_set1_ps(NAN), (__m256)(totals[i] != totals[i]));
+            rounded[i] = (bits + 0x7fff + (bits >> 16 & 1)) >> 16;
+        }
+        *(__m256i_u *)(out + 2 * at) =
+            _mm256_permute4x64_epi64(_mm256_packus_epi32((__m256i)rounded[0], (__m256i)rounded[1]), 0xD8);
+    }
+}
+#endif
+
 bool reduce_sources(uint64_t kernel, char *out, const char **sources, size_t count, size_t items) {
     fenv_t callers;
     bool changed = enter_default_mode(&callers);
+#if defined(__x86_64__)
+    if ((uint16_t)kernel == (BF16_SUM | WIDE_IN) && items % 16 == 0 && __builtin_cpu_supports("avx2"))
+        finish_bf16(out, sources, count, items), items = 0;
+#endif
     bool overflowed = (average_for(kernel) ?: kernels[kernel & 15].run)(kernel, out, sources, count, items);
     if (changed) fesetenv(&callers);
     return overflowed;

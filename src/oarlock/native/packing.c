@@ -73,21 +73,25 @@ CLONES static char *pack_anywhere(const Block *restrict in, size_t count, char *
     return to;
 }
 
-CLONES static const char *unpack_anywhere(const char *from, size_t count, Block *to) {
+/* The few numbers with a lower half are written a second time. Patching them first would stall wide loads. */
+CLONES static const char *unpack_anywhere(const char *restrict from, size_t count, Block *restrict to) {
     for (Block *end = to + count; to < end; to++) {
         const Packed *in = (const Packed *)from;
-        Block out;
         uint32_t width = MIN(in->width, 16), mask = 0, bit = 0;
-        EACH out.bits[i] = (uint32_t)in->upper[i] << 16;
+        float unit = power_of_two(in->exponent - 30);
+        bool scaled = in->exponent != UNSCALED;
+        if (scaled) EACH to->numbers[i] = (int32_t)((uint32_t)in->upper[i] << 16) * unit;
+        else EACH to->bits[i] = (uint32_t)in->upper[i] << 16;
         from += sizeof(Packed);
         if (width) memcpy(&mask, from, 4), from += 4;
         for (uint32_t word; mask; mask &= mask - 1, bit += width) {
+            uint32_t i = __builtin_ctz(mask);
             memcpy(&word, from + bit / 8, 4);
-            out.bits[__builtin_ctz(mask)] |= word >> bit % 8 << (16 - width) & 0xFFFF;
+            word = (uint32_t)in->upper[i] << 16 | (word >> bit % 8 << (16 - width) & 0xFFFF);
+            if (scaled) to->numbers[i] = (int32_t)word * unit;
+            else to->bits[i] = word;
         }
-        float unit = power_of_two(in->exponent - 30);
-        if (in->exponent != UNSCALED) EACH out.numbers[i] = (int32_t)out.bits[i] * unit;
-        memcpy(to, &out, sizeof out), from += (bit + 7) / 8;
+        from += (bit + 7) / 8;
     }
     return from;
 }
