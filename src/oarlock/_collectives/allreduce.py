@@ -52,6 +52,7 @@ _FRAME_US, _LEAST_BYTES_PER_US = 30, 160
 """What a leader takes to send a small frame and read one, and what a distant link is taken to carry."""
 _MANY_HOSTS, _LEAST_STRIPE_BYTES = 5, 8 << 10
 """journal/one-frame-for-each-pair-of-hosts.md has the measurements."""
+_LEAST_SENT_APART_BYTES = 0
 
 
 def allreduce_steps(planner: Planner, op: str, dtype: np.dtype, items: int) -> list[Step]:
@@ -132,6 +133,8 @@ class _Allreduce:
         stripes = split(items, max(1, min(*map(len, self._hosts), worth)))
         inputs = [source.items(start, stop, self._in_bytes) for start, stop in stripes]
         outputs = [result.items(start, stop, self._out_bytes) for start, stop in stripes]
+        if self._has_senders(inputs, pipelined):
+            return self._with_senders(inputs, outputs, slot)
         partials, stages = list[Region](), [list[Step]() for _ in range(_STAGES)]
         if self._index < len(stripes):
             size_bytes = inputs[self._index].size // self._in_bytes * self._link_bytes
@@ -141,6 +144,39 @@ class _Allreduce:
         before = reduce_on_host(planner, self._kernel | WIDE_OUT, owned, partials, "host")
         return [before + stages[0], stages[1], stages[2] + share_on_host(planner, outputs)]
 
+    def _has_senders(self, stripes: list[Region], pipelined: bool) -> bool:
+        """Whether leaders that would have nothing to do can take over the sending."""
+        items = stripes[0].size // self._in_bytes
+        return (
+            2 * len(stripes) <= min(map(len, self._hosts))
+            and self._planner.topology.nodes is self._planner.topology.hosts
+            and items * self._link_bytes >= _LEAST_SENT_APART_BYTES
+            and self._one_hop_is_cheaper(items, self._owners(items), pipelined, len(stripes))
+        )
+
+    def _with_senders(self, inputs: list[Region], outputs: list[Region], slot: int) -> list[list[Step]]:
+        """Two leaders reduce each stripe on their host. One sends it, while the other reads the rest."""
+        planner, rank, count = self._planner, self._planner.topology.rank, len(inputs)
+        partials, start, finish = list[Region](), list[Step](), list[Step]()
+        if self._index < 2 * count:
+            sends, stripe = divmod(self._index, count)
+            data = planner.scratch(
+                ("partial", slot), inputs[stripe].size // self._in_bytes * self._link_bytes
+            )
+            partials.append(data)
+            peers = [rank if rank in host else host[stripe + count * (not sends)] for host in self._hosts]
+            parts = [(peer, data) for peer in peers if (peer != rank) == sends]
+            results = [] if sends else [outputs[stripe]]
+            start, finish = reduce_at_owners(
+                planner, peers, self._link_kernel, parts, results, slot, self._packed
+            )
+        owned = list(zip(self._leaders, 2 * inputs, strict=False))
+        before = reduce_on_host(planner, self._kernel | WIDE_OUT, owned, partials, "host")
+        return [before + start, finish, share_on_host(planner, outputs)]
+
+    def _owners(self, items: int) -> int:
+        return max(1, min(len(self._hosts), items * self._link_bytes // self._costs.part_bytes))
+
     def _between_hosts(
         self, data: Region, result: Region, slot: int, pipelined: bool, stripes: int
     ) -> list[list[Step]]:
@@ -149,7 +185,7 @@ class _Allreduce:
         if len(ranks) == 1:
             return [[local_step(kernel, (data,), result)]]
         items = data.size // self._link_bytes
-        parts = split(items, max(1, min(len(ranks), data.size // self._costs.part_bytes)))
+        parts = split(items, self._owners(items))
         if self._one_hop_is_cheaper(items, len(parts), pipelined, stripes):
             everyone = [(peer, data) for peer in ranks]
             return [*reduce_at_owners(planner, ranks, kernel, everyone, [result], slot, self._packed), []]

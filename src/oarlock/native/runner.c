@@ -257,9 +257,12 @@ static PyObject *py_set_up_repeats(PyObject *module, ARGUMENTS) {
     return PyBool_FromLong(is_known);
 }
 
-static PyMethodDef methods[] = {EXPORT(run), EXPORT(run_at), EXPORT(repeat), EXPORT(forget_reductions), {NULL}};
+static PyMethodDef methods[] = {
+    EXPORT(run), EXPORT(run_at), EXPORT(repeat), EXPORT(forget_reductions), {NULL}};
 static PyMethodDef functions[] = {
-    {"allreduce_or", (PyCFunction)py_allreduce_or, METH_FASTCALL | METH_KEYWORDS}, EXPORT(set_up_repeats), {NULL}};
+    {"allreduce_or", (PyCFunction)py_allreduce_or, METH_FASTCALL | METH_KEYWORDS},
+    EXPORT(set_up_repeats),
+    {NULL}};
 static PyMemberDef members[] = {{"running", T_OBJECT_EX, offsetof(Runner, running), READONLY},
                                 {"reductions", T_OBJECT_EX, offsetof(Runner, reductions), READONLY},
                                 {"compared", T_LONGLONG, offsetof(Runner, compared)},
@@ -274,9 +277,11 @@ static PyTypeObject RunnerType = {PyVarObject_HEAD_INIT(NULL, 0) "oarlock._nativ
                                   .tp_methods = methods,
                                   .tp_members = members};
 ON_IMPORT(module) {
-    const char *texts[] = {"dtype", "shape", "command", "pending", "spans", "cause", "allreduce", "sum", "op", "out"};
+    const char *texts[] = {"dtype", "shape",     "command", "pending", "spans",
+                           "cause", "allreduce", "sum",     "op",      "out"};
     for (int i = 0; i < NAMES; i++)
         if (!(names[i] = PyUnicode_InternFromString(texts[i]))) return -1;
     return !(worlds = PyDict_New()) || PyModule_AddObjectRef(module, "worlds_by_stream", worlds) ||
-           PyModule_AddFunctions(module, functions) || PyModule_AddType(module, &RunnerType) || ADD_NUMBER(module, MAX_MEMBERS);
+           PyModule_AddFunctions(module, functions) || PyModule_AddType(module, &RunnerType) ||
+           ADD_NUMBER(module, MAX_MEMBERS);
 }
