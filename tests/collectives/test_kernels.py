@@ -134,3 +134,15 @@ def test_results_ignore_the_threads_floating_point_mode_and_leave_it_as_it_was(d
     finally:
         libm.fesetenv(usual)
     assert results == expected and after[word] & bits == bits
+
+
+@pytest.mark.parametrize("hosts", [1, 2, 5])
+def test_partial_sums_of_bfloat16_add_up_alike_whatever_their_length(hosts):
+    """Whole sixteens have a kernel of their own."""
+    random, kernel = np.random.default_rng(hosts), kernel_for("sum", np.dtype(REALS[1]), 16) | WIDE_IN
+    terms = np.frombuffer(bytearray(random.bytes(hosts * 4 * 80_001)), np.float32).reshape(hosts, -1)
+    terms[:, ::2], terms[:, 3] = random.standard_normal(terms[:, ::2].shape), -0.0
+    odd, whole = np.empty(80_001, REALS[1]), np.empty(80_000, REALS[1])
+    run_kernel(kernel, list(terms), odd)
+    run_kernel(kernel, [row[:-1] for row in terms], whole)
+    assert whole.tobytes() == odd[:-1].tobytes()

@@ -15,6 +15,7 @@ from oarlock._collectives.regions import RESULT, SOURCE
 from oarlock._io import frames
 from oarlock._io.byte_stream import pipe_pair, socket_pair, tcp_pair
 from oarlock._native import exchange_steps, run_steps
+from tests.io.test_tls_streams import pair as tls_pair
 
 TAG, PAYLOAD = 42, b"twelve bytes"
 FRAME = bytes(frames.encode(frames.CHUNK, 0, TAG, PAYLOAD))
@@ -176,3 +177,21 @@ def test_steps_refuse_memory_that_is_not_theirs(pair):
         end.steps(receives=[(SOURCE, 0, 1)])
     with pytest.raises(ValueError, match="no link"):
         exchange_steps(end.links, end.totals, ((1, (SOURCE, 0, 1)),), (), False)
+
+
+@pytest.mark.parametrize("packed", [False, True])
+@pytest.mark.parametrize("peeked", [0, 1], ids=["from the start", "after a peek"])
+def test_frames_that_tls_has_taken_from_the_socket_need_no_wait(packed, peeked):
+    payloads = [os.urandom(size_bytes) for size_bytes in (7, 0, 5, 16_352, 16_384, 20_000, 3, 1)]
+    with tls_pair(socket_pair) as (near, far):
+        for payload in payloads:
+            frame = bytes(frames.encode(frames.CHUNK, 0, TAG, payload))
+            assert near.write([frame]) == len(frame)
+        row, is_readable = np.array([[far.read_fd, far.write_fd, 0, 0, id(far.tls), 0]]), []
+        for index, payload in enumerate(payloads):
+            far.tls.takes_input, result = index >= peeked, bytearray(len(payload))
+            steps = exchange_steps(row, np.zeros(2, np.int64), (), ((0, (RESULT, 0, len(result))),), packed)
+            run(steps, b"", result, lambda: pytest.fail("it waited"))
+            assert result == payload
+            is_readable.append(far.rest(0))
+        assert not is_readable[-2]

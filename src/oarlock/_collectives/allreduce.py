@@ -6,11 +6,13 @@ and then by host. A host's partial result stays wide, so there is one rounding.
 A large array is cut into chunks, which follow each other in a pipeline. A chunk is cut into stripes, and the
 i-th leader on every host takes the i-th stripe between hosts. Those leaders either all send it to all, in one
 hop, or cut it into parts that each have an owner, which takes two hops but fewer bytes and frames.
+A small array leaves leaders idle, so those send its stripes while the first ones read.
 Among many hosts, an array that is not large goes as host_pairs.py plans.
 """
 
 from __future__ import annotations
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -40,9 +42,13 @@ class _Costs(NamedTuple):
     """As it travels, unpacked. A pipeline of smaller chunks makes mid-sized sums slower."""
     lag: int
     """Chunks that begin a hop before the first has to end it, so that a link does not drain between them."""
+    apart_bytes: float = math.inf
+    """The least stripe that is worth a sender of its own. A shorter frame would need an acknowledgement."""
 
 
-_NETWORK = _Costs(160 << 10, 2 << 10, 2 << 10, 32 << 10, packs=True, chunk_bytes=4 << 20, lag=2)
+_NETWORK = _Costs(
+    160 << 10, 2 << 10, 2 << 10, 32 << 10, packs=True, chunk_bytes=4 << 20, lag=2, apart_bytes=2 << 10
+)
 _ONE_MACHINE = _Costs(32 << 10, 32 << 10, 8 << 10, 32 << 10, packs=False, chunk_bytes=2 << 20, lag=0)
 """journal/between-hosts.md has the measurements behind both."""
 _PACKED_BYTES = 2.34
@@ -52,7 +58,6 @@ _FRAME_US, _LEAST_BYTES_PER_US = 30, 160
 """What a leader takes to send a small frame and read one, and what a distant link is taken to carry."""
 _MANY_HOSTS, _LEAST_STRIPE_BYTES = 5, 8 << 10
 """journal/one-frame-for-each-pair-of-hosts.md has the measurements."""
-_LEAST_SENT_APART_BYTES = 0
 
 
 def allreduce_steps(planner: Planner, op: str, dtype: np.dtype, items: int) -> list[Step]:
@@ -150,7 +155,7 @@ class _Allreduce:
         return (
             2 * len(stripes) <= min(map(len, self._hosts))
             and self._planner.topology.nodes is self._planner.topology.hosts
-            and items * self._link_bytes >= _LEAST_SENT_APART_BYTES
+            and items * self._link_bytes >= self._costs.apart_bytes
             and self._one_hop_is_cheaper(items, self._owners(items), pipelined, len(stripes))
         )
 

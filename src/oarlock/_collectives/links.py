@@ -273,7 +273,8 @@ class LinkTable:
         if self._fds[peer, 0] < 0:
             connection = self._links.for_collectives(peer, watch)
             self._fds[peer] = connection.read_fd, connection.write_fd
-            self.rows[peer, 4] = id(connection.tls) if connection.tls else 0
+            if connection.tls:
+                self.rows[peer, 4], connection.tls.takes_input = id(connection.tls), True
             self._connections.append(connection)
             if connection.tls and outboxes_pay() and len(self._outboxes) < _MOST_OUTBOXES:
                 with contextlib.suppress(OSError, MemoryError):  # Without one, its frames are copied.

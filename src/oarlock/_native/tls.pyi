@@ -15,6 +15,8 @@ class Tls:
     """OpenSSL's code for why the link has failed, or 0."""
     records: int
     """How many it has sealed under its present key."""
+    takes_input: bool
+    """Saves a system call for each read. `poll` then misses what has come, until a read has fallen short."""
     def __new__(cls, context: int, listening: bool, key: bytes, /) -> Tls: ...
     def shake_hands(self, fd: int, /) -> bool | None:
         """Returns whether the handshake is over, or None after a hangup. Raises `OSError`."""

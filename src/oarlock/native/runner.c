@@ -211,7 +211,7 @@ static PyObject *repeat(Runner *self, PyObject *name, PyObject *op, PyObject *so
     if (!y || !is_array(result, C_CONTIGUOUS | WRITEABLE) || y->dtype != x->dtype || !has_shape(y, shape) ||
         (y != x && x->data < y->data + size && y->data < x->data + size))
         return NULL;
-    /* The extra reference is a buffer's: with it, `resize` refuses as it did. */
+    /* As a buffer's reference does, this makes another thread's `resize` refuse. */
     Owned *held = Py_NewRef(source);
     Py_buffer from = {.buf = x->data, .len = size}, to = {.buf = y->data, .len = size};
     return run(self, call[PLAN], &from, &to) ? Py_NewRef(result) : NULL;

@@ -134,7 +134,8 @@ static Outcome advance_start(Step *step, Call *call) {
     return STEP_DONE;
 }
 
-/* It may spin anew after bytes have moved. */
+/* It polls a link only after a read has fallen short, since TLS may hold bytes that the socket has given up.
+   It may spin anew after bytes have moved. */
 static Outcome advance_wait(Step *step, Call *call) {
     struct pollfd sockets[2 * MAX_MEMBERS];
     Transfer *heads[2 * MAX_MEMBERS];
