@@ -150,10 +150,11 @@ class _Allreduce:
         return [before + stages[0], stages[1], stages[2] + share_on_host(planner, outputs)]
 
     def _has_senders(self, stripes: list[Region], pipelined: bool) -> bool:
-        """Whether leaders that would have nothing to do can take over the sending."""
+        """Whether idle leaders should take over the sending. That would gain nothing on a long hop."""
         items = stripes[0].size // self._in_bytes
         return (
             2 * len(stripes) <= min(map(len, self._hosts))
+            and not self._planner.delay_us
             and self._planner.topology.nodes is self._planner.topology.hosts
             and items * self._link_bytes >= self._costs.apart_bytes
             and self._one_hop_is_cheaper(items, self._owners(items), pipelined, len(stripes))
