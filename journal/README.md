@@ -916,3 +916,5 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | A call for some ranks and its definition now have the same bytes, and are numbered together. |
 | [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | One race is fixed, and a wrong answer is still open. |
 | [A record outlives the controller](a-record-in-a-folder.md) | The first run of an update writes it, and a program serves whatever the record says. |
+| [A starved controller needed two turns for everything](a-starved-controller-needed-two-turns.md) | For a heartbeat, and for the store's lease |
+| [`serve` between two machines](serve-between-two-machines.md) | On several streams it falls behind where bare sockets do not, and sends 2.5 times the packets. |

@@ -77,6 +77,17 @@ def test_on_any_links_each_request_is_answered_until_somebody_is_told_and_none_a
         assert max(world.answered) < told_at, seed
 
 
+def test_a_member_that_runs_only_now_and_then_holds_no_request_past_its_next_turn():
+    asks = []
+    lease = StoreLease(lambda grantor: asks.append(grantor) or True)
+    arrivals = [0, 0.5, 0.51, 3.9]
+    assert not any(lease.covers(each, each) for each in arrivals)
+    for grantor in asks[:]:
+        lease.hear_grant(grantor)
+    assert all(lease.covers(each, 4) for each in arrivals)
+    assert not lease.covers(4, 4)
+
+
 def write_until_refused(address, generation, folder, name):
     """Notes when the last acknowledged write began."""
     began = 0

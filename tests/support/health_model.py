@@ -369,7 +369,7 @@ class Controller(Process):
     def step(self):
         world = self.world
         for _ in self.echoes.receive():
-            self.next_beat_at = world.now + PING_TICKS * TICK_S
+            self.next_beat_at = self.beat_at + PING_TICKS * TICK_S
         if world.now >= self.next_beat_at and not self.cause:
             self.heartbeats.send((self.now_ns, self.reports))
             self.beat_at, self.next_beat_at = world.now, math.inf

@@ -10,6 +10,7 @@ See journal/the-store-leases-from-its-members.md.
 from __future__ import annotations
 
 import math
+from collections import defaultdict, deque
 from collections.abc import Callable
 
 from oarlock._protocol.spec import Node
@@ -26,22 +27,27 @@ class StoreLease:
         self._ask = ask
         self._granted: dict[Node | None, float] = {None: -math.inf}
         """When each was asked for its latest grant."""
-        self._asked: dict[Node | None, float] = {}
-        """When each was asked, if it has yet to answer."""
+        self._asked = defaultdict[Node | None, deque[float]](deque)
+        """When each was asked for the grants that it still owes. It gives them in order."""
         self._oldest = self._last_arrival = -math.inf
 
     def add(self, grantor: Node) -> None:
         self._granted[grantor] = self._oldest = -math.inf
 
     def hear_grant(self, grantor: Node | None) -> None:
-        self._granted[grantor] = self._asked.pop(grantor, -math.inf)
+        asked = self._asked[grantor]
+        self._granted[grantor] = asked.popleft() if asked else -math.inf
         self._oldest = min(self._granted.values())
 
     def covers(self, arrived_at: float, now: float) -> bool:
-        """Whether a request may be answered. It asks early, so that a busy store need not wait."""
+        """Whether a request may be answered. It asks early, so that a busy store need not wait.
+
+        It also asks one that has yet to answer, so that a request never waits for a slow member twice.
+        """
         self._last_arrival = max(self._last_arrival, arrived_at)
         if (stale_at := self._last_arrival - GRANT_S / 2) > self._oldest:
             for grantor, granted_at in self._granted.items():
-                if stale_at > granted_at and grantor not in self._asked and self._ask(grantor):
-                    self._asked[grantor] = now
+                asked = self._asked[grantor]
+                if stale_at > (asked[-1] if asked else granted_at) and self._ask(grantor):
+                    asked.append(now)
         return arrived_at < self._oldest + _USABLE_S

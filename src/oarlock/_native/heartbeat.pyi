@@ -14,6 +14,7 @@ def beat(words: memoryview, exit_at: memoryview, period_ms: int, /) -> NoReturn:
 def ping(fd: int, tls: Tls | None, words: memoryview, period_ms: int, /) -> None:
     """Without the GIL, sends empty frames until the socket fails or is shut down, each after a 1-byte echo.
 
+    One is due a period after the last was sent, so a thread that wakes late to the echo sends it at once.
     A frame's detail is `words[0]`. Its number is the time, which is also stored in `words[1]`.
     It answers `ASK_FOR_GRANT` at once, after storing the time in `words[2]`.
     """

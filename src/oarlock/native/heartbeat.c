@@ -53,7 +53,7 @@ static PyObject *py_ping(PyObject *module, ARGUMENTS) {
         ssize_t size = read_link(fd, tls, &(struct iovec){&is_asked, 1}, 1);
         int64_t now = now_ns();
         if (size == 1 && is_asked) is_open = send_header(fd, tls, make_header(1, 0, *granted_ns = now, 0, 0));
-        else if (size == 1) due_ns = now + period_ms * 1000000;
+        else if (size == 1) due_ns = *sent_ns + period_ms * 1000000;
         else if (!size || errno != EAGAIN) is_open = false;
         else if (now < due_ns) {
             int next_ms = tend_links(period_ms / 2);
