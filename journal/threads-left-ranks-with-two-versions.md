@@ -50,3 +50,19 @@ The controller's thread time for a `send` to a session of 2 workers, in µs. Eac
 | A step whose first call is for one, with a constant | 129, 145, 119 | 170, 169, 147 |
 
 A call with no class runs no new code. One for some ranks with a mutable variable pickles its arguments once more.
+
+## A failed input did the same, with no threads
+
+A call for all ranks stored nothing where one of its refs had failed. A new constant went ahead of it for that reason, but a mutable variable did not. So after that call's error, ranks had two versions.
+I found this by reading, and a script of ten lines showed it.
+
+Now a call with refs and a mutable variable stores its variables first, and keeps them if an argument fails. If the variables themselves hold refs, a definition goes ahead, as for a new constant.
+A definition for every such call would have been simpler, but would have cost each of them what the last row costs.
+
+| A call for all with a ref, and a class with a dict | Before, µs | After |
+|---|---|---|
+| Repeated | 8.5, 14, 9.4 | 13, 11, 8.9 |
+| Pickled whole | 18, 27, 18 | 41, 40, 29 |
+| The dict holds a ref | 29, 27, 28 | 107, 107, 145 |
+
+A call with no refs keeps its order. So by reading, an argument that only some ranks can unpickle still fails the call and leaves the others with newer mutable variables. Covering that would pickle every such call's arguments twice.

@@ -1,4 +1,4 @@
-"""Ranks that a call leaves out get the same variables as its own, whatever other threads do meanwhile."""
+"""All ranks get the same variables from a call, whichever it is for and whatever other threads do."""
 
 import contextlib
 import itertools
@@ -149,3 +149,32 @@ def test_a_change_is_refused_though_a_helper_is_defined_again_between_two_passes
         with pytest.raises(oarlock.Refused, match="fixed once"):
             session.stream().send(id, [names["Model"], Meanwhile()])
         assert session.call(lambda model: model.read(), model).gather(60) == [[0] * 6] * 2
+
+
+@pytest.mark.parametrize("repeats", [1, 200])
+@pytest.mark.parametrize("place", ["before", "after", "variable"])
+def test_a_call_whose_input_failed_on_one_rank_gives_all_ranks_its_variables(place, repeats):
+    names = run("""
+        TABLE = {"version": 0}
+        class Model:
+            def read(self): return TABLE["version"]
+        def use(*_): pass
+    """)
+    cls, table = names["Model"], names["TABLE"]
+    with oarlock.Session(2) as session:
+        model, bad = session.call(cls), session.call(lambda: 1 / oarlock.rank())
+        with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+            bad.gather(60)
+
+        def call(ref):
+            table.update({"ref": ref} if place == "variable" else {})
+            arguments = {"before": (ref, cls), "after": (cls, ref), "variable": (cls,)}[place]
+            return session.call(names["use"], *arguments)
+
+        table["version"] = 1
+        for _ in range(repeats):
+            call(model)
+        session.send(lambda model: model.read.__globals__["TABLE"].update(version=2), model)
+        with pytest.raises(oarlock.CommandError, match="ZeroDivisionError"):
+            call(bad).gather(60)
+        assert session.call(lambda model: model.read(), model).gather(60) == [1, 1]

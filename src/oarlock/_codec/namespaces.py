@@ -99,6 +99,12 @@ def load_or_undo(load: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
             _stop_withholding()
 
 
+def keep_stored() -> None:
+    """A call's variables are whole. They stay if an argument fails, since it may not on other ranks."""
+    if _loading.undo:
+        _loading.undo.clear()
+
+
 def collect_filled() -> Filled:
     """For a stream's thread, which must empty the list after each command."""
     _loading.filled = []
