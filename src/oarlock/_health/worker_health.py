@@ -49,6 +49,8 @@ _VERDICT_BYTES = 1 << 16
 class WorkerHealth:
     """`verdicts` is a connection on which the monitor sends its verdict, in case the relay is stopped."""
 
+    __slots__ = ("__dict__", "__weakref__", "cause")  # Native code reads it for every command.
+
     def __init__(
         self,
         spec: Spec,

@@ -3,17 +3,21 @@
 #include "counters.h"
 #include "functions.h"
 #include "objects.h"
+#include "slots.h"
 
-static PyObject *key_name, *holders_name, *inputs_name, *cause_name, *check_name, *command_name,
-    *called_in_name;
+static PyObject *key_name, *holders_name, *inputs_name, *check_name;
+static Slot cause = {"cause"}, called_in = {"called_in"}, command_slot = {"command"};
 
 /* NULL, with no error, if there is nothing. */
 static PyObject *find_at(PyObject *place) {
     PyObject *path = PyTuple_GetItem(place, 1);
     if (!path || PyTuple_Size(path) < 0) return NULL;
     PyObject *found = Py_XNewRef(PyDict_GetItem(PyImport_GetModuleDict(), PyTuple_GET_ITEM(place, 0)));
-    for (Py_ssize_t i = 0; found && i < PyTuple_GET_SIZE(path); i++)
-        Py_SETREF(found, PyObject_GetAttr(found, PyTuple_GET_ITEM(path, i)));
+    for (Py_ssize_t i = 0; found && i < PyTuple_GET_SIZE(path); i++) {
+        PyObject *name = PyTuple_GET_ITEM(path, i);
+        PyObject *global = PyModule_CheckExact(found) ? PyDict_GetItem(PyModule_GetDict(found), name) : NULL;
+        Py_SETREF(found, global ? Py_NewRef(global) : PyObject_GetAttr(found, name));
+    }
     if (!found && PyErr_ExceptionMatches(PyExc_Exception)) PyErr_Clear();
     return found;
 }
@@ -113,16 +117,16 @@ static PyObject *py_begin_call(PyObject *module, ARGUMENTS) {
     enum { HEALTH, DONE, WORKER, COUNT };
     REQUIRE(arg_count == COUNT && Py_IS_TYPE(args[DONE], &CountersType));
     bool may_go_on =
-        is_leased((Counters *)args[DONE], now_ns()) && attribute_is(args[WORKER], cause_name, Py_None);
+        is_leased((Counters *)args[DONE], now_ns()) && is_none(args[WORKER], &cause);
     if (PyErr_Occurred()) return NULL;
     Owned *checked = may_go_on ? Py_NewRef(Py_None) : CALL_METHOD(check, args[HEALTH]);
-    Owned *command = checked ? PyObject_GetAttr(args[HEALTH], command_name) : NULL;
-    return !command || PyObject_SetAttr(args[HEALTH], called_in_name, command) ? NULL : Py_NewRef(Py_None);
+    Owned *command = checked ? get_slot(args[HEALTH], &command_slot) : NULL;
+    return command && set_slot(args[HEALTH], &called_in, command) ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyMethodDef functions[] = {
     EXPORT(marshal_positional), EXPORT(call_positional), EXPORT(begin_call), EXPORT(find_at), {NULL}};
 ON_IMPORT(module) {
-    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(cause) || INTERN(check) ||
-           INTERN(command) || INTERN(called_in) || PyModule_AddFunctions(module, functions);
+    return INTERN(key) || INTERN(holders) || INTERN(inputs) || INTERN(check) ||
+           PyModule_AddFunctions(module, functions);
 }

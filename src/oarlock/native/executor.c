@@ -5,6 +5,7 @@
 #include "objects.h"
 #include "permits.h"
 #include "ring.h"
+#include "slots.h"
 
 enum {
     SEND = 1,
@@ -26,16 +27,10 @@ typedef struct {
     char small[SMALL_BYTES];
 } Command;
 
-static PyObject *command_name, *end_command_name, *end_send_name, *finish_name, *pending_name,
-    *refuse_gap_name, *spans_name;
+static PyObject *end_command_name, *end_send_name, *finish_name, *refuse_gap_name;
+static Slot command_slot = {"command"}, pending = {"pending"}, spans = {"spans"};
 
 static bool succeeded(PyObject *result) { return Py_XDECREF(result), result; }
-
-/* A failure counts as true. */
-static bool has(PyObject *health, PyObject *name) {
-    Owned *value = PyObject_GetAttr(health, name);
-    return value != Py_None;
-}
 
 static bool is_positional_send(const Header *header) {
     return header->kind == SEND && header->detail == POSITIONAL;
@@ -104,7 +99,7 @@ static bool send(const Arguments *a, Command *command) {
     Owned *result = call_positional(&a->decoder, (Received){bytes.buf, bytes.len, command->payload}, Py_None);
     Owned *error = result ? NULL : caught();
     if (result && !PyCoro_CheckExact(result)) Py_CLEAR(result);
-    if (!result && !error && !has(a->health, pending_name)) return true;
+    if (!result && !error && is_none(a->health, &pending)) return true;
     return !PyErr_Occurred() &&
            succeeded(CALL_METHOD(end_send, a->executor, result ?: Py_None, error ?: Py_None));
 }
@@ -126,9 +121,9 @@ static int64_t run_one(const Arguments *a, Command *command, uint64_t last) {
         (command->header.number != last + 1 && !succeeded(CALL_METHOD(refuse_gap, a->executor, number))) ||
         !begin_command(a->health, number))
         return 0;
-    bool is_usual = is_positional_send(&command->header) && !has(a->health, spans_name);
+    bool is_usual = is_positional_send(&command->header) && is_none(a->health, &spans);
     if (PyErr_Occurred() || !(is_usual ? send(a, command) : hand_over(a, command, number))) return 0;
-    bool has_leftovers = expire_permit() || PyList_GET_SIZE(a->filled) || has(a->health, pending_name);
+    bool has_leftovers = expire_permit() || PyList_GET_SIZE(a->filled) || !is_none(a->health, &pending);
     if (PyErr_Occurred() || (has_leftovers && !succeeded(CALL_METHOD(end_command, a->executor)))) return 0;
     /* Each check of the lease covers one command's result and the next one's start. */
     int64_t now = now_ns();
@@ -141,7 +136,7 @@ static PyObject *py_run_commands(PyObject *module, ARGUMENTS) {
     REQUIRE(arg_count == sizeof *a / sizeof *args && Py_IS_TYPE(a->done, &CountersType) &&
             PyList_CheckExact(a->frames) && PyList_CheckExact(a->filled));
     Ring *ring = Py_IS_TYPE(a->ring, &RingType) ? (Ring *)a->ring : NULL;
-    Owned *latest = PyObject_GetAttr(a->health, command_name);
+    Owned *latest = get_slot(a->health, &command_slot);
     uint64_t last = latest ? PyLong_AsUnsignedLongLong(latest) : 0, first = last;
     if (ring) look_for_more(ring, BATCH_BYTES);
     Command command;
@@ -157,6 +152,6 @@ static PyObject *py_run_commands(PyObject *module, ARGUMENTS) {
 
 static PyMethodDef functions[] = {EXPORT(run_commands), EXPORT(without_prefix), {NULL}};
 ON_IMPORT(module) {
-    return INTERN(command) || INTERN(end_command) || INTERN(end_send) || INTERN(finish) || INTERN(pending) ||
-           INTERN(refuse_gap) || INTERN(spans) || PyModule_AddFunctions(module, functions);
+    return INTERN(end_command) || INTERN(end_send) || INTERN(finish) ||
+           INTERN(refuse_gap) || PyModule_AddFunctions(module, functions);
 }

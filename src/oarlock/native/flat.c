@@ -103,8 +103,25 @@ bool replace_value(PyObject *values, Py_ssize_t index, PyObject *value) {
     return true;
 }
 
+/* A tuple of small integers, as most small commands have. NULL, with no error, for anything else. */
+static PyObject *read_integers(const char *at, size_t size) {
+    enum { ITEM_BYTES = 5 };
+    int32_t word, count = size / ITEM_BYTES - 1;
+    if (size < ITEM_BYTES || size > 64 || *at != '(' || memcmp(at + 1, &count, sizeof count)) return NULL;
+    for (int i = 1; i <= count; i++)
+        if (at[i * ITEM_BYTES] != 'i') return NULL;
+    Owned *values = PyTuple_New(count);
+    for (int i = 0; values && i < count; i++) {
+        memcpy(&word, at + (i + 1) * ITEM_BYTES + 1, sizeof word);
+        if (!(PySequence_Fast_ITEMS(values)[i] = PyLong_FromLong(word))) return NULL;
+    }
+    return Py_XNewRef(values);
+}
+
 PyObject *unmarshal_flat(Received payload, size_t start) {
-    Owned *values = PyMarshal_ReadObjectFromString(payload.data + start, payload.size - start);
+    Owned *values = read_integers(payload.data + start, payload.size - start);
+    if (values || PyErr_Occurred()) return Py_XNewRef(values);
+    values = PyMarshal_ReadObjectFromString(payload.data + start, payload.size - start);
     if (!values || PyTuple_Size(values) < 0) return NULL;
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(values); i++) {
         PyObject *value = PyTuple_GET_ITEM(values, i);

@@ -1,6 +1,6 @@
 /* The part of _collectives/permits.py that every command and every collective pays for. */
 #include "permits.h"
-#include <structmember.h>
+#include "slots.h"
 
 typedef struct {
     PyObject_HEAD
@@ -10,7 +10,8 @@ typedef struct {
     char has_expired, has_failed, has_guests;
 } Permit;
 
-static PyObject *current_permit, *command_name;
+static PyObject *current_permit;
+static Slot command_slot = {"command"};
 static bool is_one_command;
 
 static void destroy(Permit *self) {
@@ -58,7 +59,7 @@ bool begin_command(PyObject *health, PyObject *number) {
     }
     permit->command = PyLong_AsLongLong(number), permit->thread = PyThread_get_thread_ident();
     permit->has_expired = permit->has_failed = permit->has_guests = false;
-    return !PyObject_SetAttr(health, command_name, number);
+    return set_slot(health, &command_slot, number);
 }
 
 bool expire_permit(void) {
@@ -98,8 +99,7 @@ static PyObject *py_permit_all_threads(PyObject *module, ARGUMENTS) {
 static PyMethodDef functions[] = {
     EXPORT(begin_command), EXPORT(expire_permit), EXPORT(is_in_command), EXPORT(permit_all_threads), {NULL}};
 ON_IMPORT(module) {
-    return !(command_name = PyUnicode_InternFromString("command")) ||
-           !(current_permit = PyContextVar_New("oarlock_permit", NULL)) ||
+    return            !(current_permit = PyContextVar_New("oarlock_permit", NULL)) ||
            PyModule_AddObjectRef(module, "current_permit", current_permit) ||
            PyModule_AddType(module, &PermitType) || PyModule_AddFunctions(module, functions);
 }
