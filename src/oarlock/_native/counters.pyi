@@ -4,6 +4,9 @@ class Counters:
     def __new__(
         cls, memory: memoryview, stride: int, count: int, index: int, lease: memoryview, /
     ) -> Counters: ...
+    def may_answer(self) -> bool:
+        """Whether the lease holds, and this is no forked child."""
+
     def leased(self) -> bool: ...
     def finish(self, value: int, /) -> bool:
         """Sets this process's counter and, 64 bytes on, the time. Only under the lease, not in a fork."""

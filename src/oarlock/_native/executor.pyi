@@ -5,7 +5,7 @@ def run_commands(*arguments: Any) -> bool:
 
     It takes the first five arguments of `call_positional`, and then: an `Executor`, its `health` and that
     one's `done`; its ring, or None; frames that come before the ring's, of which the last is the next; the
-    handlers by kind; and a list that `end_command` must empty.
+    handlers by kind; a list that `end_command` must empty; the results by key; and the stream's first key.
     """
 
 def without_prefix(payload: bytes | bytearray, size_bytes: int, /) -> bytes | bytearray:

@@ -94,8 +94,9 @@ class Replier:
 
     def _write(self, kind: int, number: int, payload: bytes | memoryview | list[Any]) -> None:
         health = self._health
-        health.end_if_forked(0)
-        health.check()
+        if health.worker.cause or not health.done.may_answer():
+            health.end_if_forked(0)
+            health.check()
         with self._writing:
             if self._ring and self._ring.write_frame(kind, health.rank, number, payload):
                 return

@@ -116,8 +116,7 @@ static PyObject *py_call_positional(PyObject *module, ARGUMENTS) {
 static PyObject *py_begin_call(PyObject *module, ARGUMENTS) {
     enum { HEALTH, DONE, WORKER, COUNT };
     REQUIRE(arg_count == COUNT && Py_IS_TYPE(args[DONE], &CountersType));
-    bool may_go_on =
-        is_leased((Counters *)args[DONE], now_ns()) && is_none(args[WORKER], &cause);
+    bool may_go_on = is_leased((Counters *)args[DONE], now_ns()) && is_none(args[WORKER], &cause);
     if (PyErr_Occurred()) return NULL;
     Owned *checked = may_go_on ? Py_NewRef(Py_None) : CALL_METHOD(check, args[HEALTH]);
     Owned *command = checked ? get_slot(args[HEALTH], &command_slot) : NULL;

@@ -49,8 +49,14 @@ static PyObject *py_sleep_until(Counters *self, ARGUMENTS) {
 
 bool is_leased(Counters *self, int64_t now) { return *(_Atomic int64_t *)self->lease.buf > now; }
 
+static bool may_answer(Counters *self, int64_t now) { return is_leased(self, now) && self->forks == forks; }
+
+static PyObject *py_may_answer(Counters *self, ARGUMENTS) {
+    return PyBool_FromLong(may_answer(self, now_ns()));
+}
+
 bool finish_command(Counters *self, int64_t value, int64_t now) {
-    if (!is_leased(self, now) || self->forks != forks) return false;
+    if (!may_answer(self, now)) return false;
     Counter *own = counter(self->counters, self->index);
     atomic_store_explicit((_Atomic int64_t *)own + STAMP_WORD, now, memory_order_relaxed);
     return publish(own, value), true;
@@ -72,9 +78,8 @@ static PyObject *py_values(Counters *self, ARGUMENTS) {
     return list;
 }
 
-static PyMethodDef methods[] = {EXPORT(reached), EXPORT(reached_by), EXPORT(sleep_until),
-                                EXPORT(finish),  EXPORT(leased),     EXPORT(values),
-                                {NULL}};
+static PyMethodDef methods[] = {EXPORT(reached), EXPORT(reached_by), EXPORT(sleep_until), EXPORT(finish),
+                                EXPORT(leased),  EXPORT(values),     EXPORT(may_answer),  {NULL}};
 PyTypeObject CountersType = {.tp_name = "oarlock._native.Counters",
                              .tp_basicsize = sizeof(Counters),
                              .tp_new = create,

@@ -1,5 +1,5 @@
-/* The loop over one stream's commands. It makes a positional SEND itself, and _worker/executor.py has the
-   handlers of all else. */
+/* The loop over one stream's commands. It makes a positional SEND or CALL itself, and _worker/executor.py has
+   the handlers of all else. */
 #include "calls.h"
 #include "counters.h"
 #include "objects.h"
@@ -9,6 +9,7 @@
 
 enum {
     SEND = 1,
+    CALL = 2,
     IN_STEP = 26,
     STEP_PREFIX_BYTES = 9,
     POSITIONAL = 0
@@ -18,22 +19,22 @@ enum { TURN_NS = 1000000 }; /* Only Python lets signal handlers and other thread
 
 typedef struct {
     Decoder decoder;
-    PyObject *executor, *health, *done, *ring, *frames, *handlers, *filled;
+    PyObject *executor, *health, *done, *ring, *frames, *handlers, *filled, *held, *first_key;
 } Arguments;
 
 typedef struct {
     Header header;
-    PyObject *payload; /* NULL for a small positional SEND, whose bytes are in `small`. */
+    PyObject *payload; /* NULL for a small positional call, whose bytes are in `small`. */
     char small[SMALL_BYTES];
 } Command;
 
-static PyObject *end_command_name, *end_send_name, *finish_name, *refuse_gap_name;
+static PyObject *end_call_name, *end_command_name, *end_send_name, *finish_name, *refuse_gap_name;
 static Slot command_slot = {"command"}, pending = {"pending"}, spans = {"spans"};
 
 static bool succeeded(PyObject *result) { return Py_XDECREF(result), result; }
 
-static bool is_positional_send(const Header *header) {
-    return header->kind == SEND && header->detail == POSITIONAL;
+static bool is_positional(const Header *header) {
+    return (header->kind == SEND || header->kind == CALL) && header->detail == POSITIONAL;
 }
 
 /* These two return false if there is none, or with an error. */
@@ -76,7 +77,7 @@ static bool take_frame(Ring *ring, Command *command) {
     Cursor c;
     if (next_header(ring, header, &c) != COMPLETE) return false;
     command->payload = NULL;
-    if (header->length > SMALL_BYTES || !is_positional_send(header)) {
+    if (header->length > SMALL_BYTES || !is_positional(header)) {
         bool is_large_step = header->kind == IN_STEP && header->length >= LARGE_BYTES;
         if (!(command->payload = (is_large_step ? take_step : take_bytes)(&c, header))) return false;
     } else if (take_payload(&c, header, command->small, AT_ONCE) != COMPLETE) {
@@ -93,15 +94,30 @@ static PyObject *caught(void) {
     return Py_XDECREF(kind), Py_XDECREF(traceback), error;
 }
 
-static bool send(const Arguments *a, Command *command) {
+static bool end_send(const Arguments *a, PyObject *coroutine, PyObject *error) {
+    if (!coroutine && !error && is_none(a->health, &pending)) return true;
+    return !PyErr_Occurred() &&
+           succeeded(CALL_METHOD(end_send, a->executor, coroutine ?: Py_None, error ?: Py_None));
+}
+
+static bool end_call(const Arguments *a, PyObject *number, PyObject *result, PyObject *error) {
+    if (error || PyCoro_CheckExact(result) || expire_permit() || !is_none(a->health, &pending))
+        return !PyErr_Occurred() &&
+               succeeded(CALL_METHOD(end_call, a->executor, result ?: Py_None, error ?: Py_None));
+    Owned *key = PyNumber_Add(a->first_key, number);
+    if (key && !PyDict_SetItem(a->held, key, result)) return true;
+    Owned *shortage = caught();
+    return end_call(a, number, NULL, shortage);
+}
+
+static bool call(const Arguments *a, Command *command, PyObject *number) {
     Buffer bytes = {.buf = command->small, .len = command->header.length};
     if (command->payload && PyObject_GetBuffer(command->payload, &bytes, PyBUF_SIMPLE)) return false;
     Owned *result = call_positional(&a->decoder, (Received){bytes.buf, bytes.len, command->payload}, Py_None);
     Owned *error = result ? NULL : caught();
-    if (result && !PyCoro_CheckExact(result)) Py_CLEAR(result);
-    if (!result && !error && is_none(a->health, &pending)) return true;
-    return !PyErr_Occurred() &&
-           succeeded(CALL_METHOD(end_send, a->executor, result ?: Py_None, error ?: Py_None));
+    if (command->header.kind == CALL) return end_call(a, number, result, error);
+    if (result && !PyCoro_CheckExact(result)) Py_CLEAR(result); /* Its finalizer may leave work. */
+    return end_send(a, result, error);
 }
 
 static bool hand_over(const Arguments *a, Command *command, PyObject *number) {
@@ -121,8 +137,8 @@ static int64_t run_one(const Arguments *a, Command *command, uint64_t last) {
         (command->header.number != last + 1 && !succeeded(CALL_METHOD(refuse_gap, a->executor, number))) ||
         !begin_command(a->health, number))
         return 0;
-    bool is_usual = is_positional_send(&command->header) && is_none(a->health, &spans);
-    if (PyErr_Occurred() || !(is_usual ? send(a, command) : hand_over(a, command, number))) return 0;
+    bool is_usual = is_positional(&command->header) && is_none(a->health, &spans);
+    if (PyErr_Occurred() || !(is_usual ? call(a, command, number) : hand_over(a, command, number))) return 0;
     bool has_leftovers = expire_permit() || PyList_GET_SIZE(a->filled) || !is_none(a->health, &pending);
     if (PyErr_Occurred() || (has_leftovers && !succeeded(CALL_METHOD(end_command, a->executor)))) return 0;
     /* Each check of the lease covers one command's result and the next one's start. */
@@ -134,7 +150,7 @@ static int64_t run_one(const Arguments *a, Command *command, uint64_t last) {
 static PyObject *py_run_commands(PyObject *module, ARGUMENTS) {
     const Arguments *a = (Arguments *)args;
     REQUIRE(arg_count == sizeof *a / sizeof *args && Py_IS_TYPE(a->done, &CountersType) &&
-            PyList_CheckExact(a->frames) && PyList_CheckExact(a->filled));
+            PyList_CheckExact(a->frames) && PyList_CheckExact(a->filled) && PyDict_CheckExact(a->held));
     Ring *ring = Py_IS_TYPE(a->ring, &RingType) ? (Ring *)a->ring : NULL;
     Owned *latest = get_slot(a->health, &command_slot);
     uint64_t last = latest ? PyLong_AsUnsignedLongLong(latest) : 0, first = last;
@@ -152,6 +168,6 @@ static PyObject *py_run_commands(PyObject *module, ARGUMENTS) {
 
 static PyMethodDef functions[] = {EXPORT(run_commands), EXPORT(without_prefix), {NULL}};
 ON_IMPORT(module) {
-    return INTERN(end_command) || INTERN(end_send) || INTERN(finish) ||
+    return INTERN(end_call) || INTERN(end_command) || INTERN(end_send) || INTERN(finish) ||
            INTERN(refuse_gap) || PyModule_AddFunctions(module, functions);
 }

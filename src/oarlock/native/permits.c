@@ -99,7 +99,7 @@ static PyObject *py_permit_all_threads(PyObject *module, ARGUMENTS) {
 static PyMethodDef functions[] = {
     EXPORT(begin_command), EXPORT(expire_permit), EXPORT(is_in_command), EXPORT(permit_all_threads), {NULL}};
 ON_IMPORT(module) {
-    return            !(current_permit = PyContextVar_New("oarlock_permit", NULL)) ||
+    return !(current_permit = PyContextVar_New("oarlock_permit", NULL)) ||
            PyModule_AddObjectRef(module, "current_permit", current_permit) ||
            PyModule_AddType(module, &PermitType) || PyModule_AddFunctions(module, functions);
 }
