@@ -24,3 +24,11 @@ def test_a_cold_start_counts_the_copies_that_leave_the_controller(source, least,
 def test_steps_are_timed_beside_pushes():
     report = bench("swap-tail --workers 2 --size 8MiB --rounds 2 --keep")
     assert report["quiet_steps"] > 0 and report["swap_steps"] >= 2
+
+
+def test_saves_are_compared_with_the_link_and_the_disk(tmp_path):
+    report = bench(f"save --workers 2 --size 8MiB --rounds 1 --disk {tmp_path}")
+    assert report["durable_2_times_limit"] == report["durable_2_s"] / max(
+        report["link_s"], report["write_2_s"]
+    )
+    assert min(report[f"{kind}_{n}_s"] for kind in ("memory", "restore", "durable") for n in (1, 2)) > 0

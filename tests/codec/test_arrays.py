@@ -173,11 +173,11 @@ def test_512_mb_passes_through_real_64_kb_pipes(monkeypatch):
                 sizes.append(fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ))
         return sizes
 
-    def counting(stream, buffers, on_slice):
+    def counting(stream, buffers, *rest):
         if stat.S_ISFIFO(os.fstat(stream.write_fd).st_mode):
             assert control(stream.write_fd, fcntl.F_GETPIPE_SZ) <= 1 << 16
             piped.extend(memoryview(buffer).nbytes for buffer in buffers)
-        return send_chunks(stream, buffers, on_slice)
+        return send_chunks(stream, buffers, *rest)
 
     array, control, sizes, piped = pattern(512 * MB), fcntl.fcntl, [], []
     monkeypatch.setattr("oarlock._controller.transfer.sender.send_chunks", counting)

@@ -146,7 +146,7 @@ def test_memory_that_runs_out_between_two_chunks_of_a_result_fails_only_that_fet
 
 @pytest.mark.parametrize("transport", ["auto", "tcp"])
 def test_a_refusal_is_heard_although_the_worker_hung_up_before_the_bytes_were_sent(transport, monkeypatch):
-    def send_late(stream, buffers, _):
+    def send_late(stream, buffers, *_):
         hangup = select.poll()
         hangup.register(stream.read_fd, select.POLLRDHUP)
         assert hangup.poll(60_000)

@@ -33,7 +33,7 @@ def test_a_damaged_command_never_runs(session, monkeypatch, tmp_path):
 
 @pytest.mark.parametrize("count", [MB, 3 * MB])
 def test_a_damaged_push_is_never_seen(session, count, monkeypatch, tmp_path):
-    def damaged(stream, pieces, on_slice, send=sender.send_chunks):
+    def damaged(stream, pieces, on_slice, *_, send=sender.send_chunks):
         """The worker gets a byte that changed after its checksum."""
         data = bytearray().join(pieces)
         expected = checksum(data)

@@ -170,6 +170,28 @@ def test_a_host_that_is_slow_for_the_controller_too_is_given_up_in_time(proxied,
         reader.restore(saved)
 
 
+@pytest.mark.long
+@pytest.mark.parametrize("has_other", [False, True])
+@pytest.mark.parametrize("most_answers", [4, 100])
+def test_a_host_that_is_slow_and_then_stalls_is_left_in_time(fleet, reader, most_answers, has_other):
+    """It stalls in its first chunk, or before that and for the controller too."""
+
+    def delay_then_stall(piece, direction, number):
+        if direction == "in":
+            return piece
+        answers[number] += most_answers + 1 if len(piece) > 8192 else 1
+        return b"" if answers[number] > most_answers else time.sleep(0.9) or piece
+
+    with Proxy(fleet.hosts[0]) as proxy:
+        with oarlock.Session(1, hosts=[proxy.address, *fleet.hosts[1 : 1 + has_other]]) as session:
+            saved = save(session, 1, LARGE)
+        answers, proxy.filter = Counter(), delay_then_stall
+        if has_other:
+            return check(reader.restore(saved), 1, LARGE)
+        with raises_within(PROMISE_S, oarlock.Unavailable):
+            reader.restore(saved)
+
+
 def test_three_hosts_that_never_give_the_bytes_are_given_up_together(patient_placement):
     def stall_bulk(stalled, delay_s, piece, direction, number):
         if direction == "out" and len(piece) > 8192:

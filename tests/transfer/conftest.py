@@ -28,10 +28,12 @@ def sent(monkeypatch):
     monkeypatch.setattr(push._Push, "_time_sending", trial)
     counts, start = {}, Exchange.start
 
-    def counting(exchange, request, pieces=None):
-        if pieces:
-            counts.setdefault(exchange._rank, []).append(len(b"".join(pieces)))
-        start(exchange, request, pieces)
+    def count(rank, batch):
+        counts.setdefault(rank, []).append(len(b"".join(batch)))
+        return batch
+
+    def counting(exchange, request, batches=None):
+        start(exchange, request, batches and (count(exchange._rank, batch) for batch in batches))
 
     monkeypatch.setattr(Exchange, "start", counting)
     return lambda: {rank: sum(counts.pop(rank)) >> 20 for rank in list(counts)}

@@ -1,22 +1,37 @@
 """A large checkpoint is hashed by whoever has the controller's very files, and sent while it is hashed."""
 
+import contextlib
 import fcntl
 import os
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
 from safetensors.numpy import save, save_file
 
 import oarlock
+from oarlock._codec import file_scans
 from oarlock._codec.file_scans import Scan
 from oarlock._codec.tensor_slices import SliceReader
-from oarlock._controller.transfer import checkpoint_damage, checkpoints, push
+from oarlock._controller.transfer import (
+    checkpoint_damage,
+    checkpoints,
+    courier,
+    first_load,
+    push,
+    sender,
+    shard_names,
+)
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._os.file_marks import has_mark, open_marked
+from oarlock._protocol.timing import LINK_SILENCE_S
 from oarlock._worker import survey
 from tests.support.fleet import until
-from tests.support.sessions import works
+from tests.support.proxy import proxied_session
+from tests.support.sessions import PROMISE_S, raises_within, works
 from tests.transfer.faults import lack_files, stall_file_reads
 from tests.transfer.test_right_weights import MIB, download, layers
 from tests.transfer.test_shards import digest, noise
@@ -204,3 +219,151 @@ def test_progress_can_cancel_a_load_while_it_is_checked(session, file, monkeypat
         patch.setattr(checkpoint_damage.Scan, "run", scan_for_ever)
         session.load_checkpoint(file, progress=cancel)
     assert loads_halves(session, file)
+
+
+@pytest.mark.parametrize("keep", [False, True])
+def test_senders_hash_the_bytes_that_they_read_and_give_the_usual_names(session, file, sent, read_mib, keep):
+    session.call(lack_the_folder).gather()
+    assert loads_halves(session, file, keep=keep)
+    assert (total(sent()), read_mib()[0]) == (24, 24)
+    assert loads_halves(session, file, keep=keep)
+    assert total(sent()) == (0 if keep else 24)
+
+
+def test_scans_stay_near_the_senders_when_memory_is_short(session, tmp_path, monkeypatch):
+    def scan_and_note(scan, check):
+        leads.append(scan.span[0] - sum(read_bytes))
+        return run(scan, check)
+
+    def read_slowly(reader, start, stop):
+        time.sleep(0.02)
+        read_bytes.append(stop - start)
+        return read(reader, start, stop)
+
+    weights, leads, read_bytes = {f"w{at}": row for at, row in enumerate(WEIGHTS)}, [], []
+    run, read = Scan.run, SliceReader.read
+    save_file(weights, tmp_path / "model.safetensors")
+    session.call(lack_the_folder).gather()
+    monkeypatch.setattr(first_load, "available_memory_bytes", lambda: 4 * 8 * MIB)
+    monkeypatch.setattr(file_scans, "_SCAN_BYTES", MIB)
+    monkeypatch.setattr(Scan, "run", scan_and_note)
+    monkeypatch.setattr(SliceReader, "read", read_slowly)
+    held = session.on(0).load_checkpoint(tmp_path)
+    assert session.on(0).call(digest, held).get() == digest(weights)
+    assert len(leads) >= 24 and max(leads) <= (8 + 4 + 1) * MIB  # A tensor's scans are due together.
+
+
+def test_a_session_that_comes_later_need_not_wait_for_the_firsts_senders(fleet, file, monkeypatch, sent):
+    """The first hashes ahead then, and a chunk that has left already does not leave again."""
+
+    def start_in_turn(exchange, request, batches=None):
+        if batches and exchange._generation is first._generation:
+            has_begun.set()
+            assert has_joined.wait(60)
+            time.sleep(0.2)
+        start(exchange, request, batches)
+
+    def hash_and_note(*arguments):
+        if has_begun.is_set():
+            has_joined.set()
+        digests_of(*arguments)
+
+    start, digests_of = Exchange.start, shard_names.digests_of
+    has_begun, has_joined = threading.Event(), threading.Event()
+    monkeypatch.setattr(Exchange, "start", start_in_turn)
+    monkeypatch.setattr(shard_names, "digests_of", hash_and_note)
+    monkeypatch.setattr(courier, "usable_cores", lambda: 2)
+    first, late = (oarlock.Session(1, hosts=fleet.hosts) for _ in range(2))
+    with first, late, ThreadPoolExecutor(1) as pool:
+        for each in first, late:
+            each.call(lack_the_folder).get()
+        early = pool.submit(first.load_checkpoint, file, keep=True)
+        assert has_begun.wait(60)
+        for each, held in (late, late.load_checkpoint(file, keep=True)), (first, early.result()):
+            assert each.call(digest, held).get() == digest({"w": WEIGHTS})
+    assert total(sent()) < 48
+
+
+def test_two_readings_of_a_chunk_must_agree():
+    digests = [b""]
+    assert shard_names.learn_digest(digests, 0, [b"a", b"b"]) == shard_names.learn_digest(digests, 0, [b"ab"])
+    with pytest.raises(ValueError, match="changed while"):
+        shard_names.learn_digest(digests, 0, [b"ac"])
+
+
+@pytest.fixture
+def in_mid_run(session, monkeypatch):
+    """Has an action happen as the controller reads a chunk of a request that is under way."""
+
+    def start_long(exchange, request, batches=None):
+        if batches and len(request.chunks) > 1:
+            later.add(request.chunks[1])
+        start(exchange, request, batches)
+
+    def act_and_read(share, first, stop):
+        if first >> 21 in later and first % (2 * MIB) == 0:
+            with contextlib.suppress(KeyError):
+                actions.pop(None)()
+        return pieces(share, first, stop)
+
+    start, pieces, later, actions = Exchange.start, shard_names.CheckpointShare.pieces, set(), {}
+    session.call(lack_the_folder).gather()
+    monkeypatch.setattr(courier, "usable_cores", lambda: 1)
+    monkeypatch.setattr(courier, "_BRIEF_S", 1e6)
+    monkeypatch.setattr(Exchange, "start", start_long)
+    monkeypatch.setattr(shard_names.CheckpointShare, "pieces", act_and_read)
+    yield partial(actions.__setitem__, None)
+    assert not actions
+
+
+@pytest.mark.parametrize("change", ["replaced", "cut", "removed"])
+def test_a_file_that_changes_in_mid_run_fails_only_its_load(fleet, session, file, in_mid_run, change):
+    def replace():
+        save_file({"w": WEIGHTS + 1}, new := file.with_name("new"))
+        new.replace(file)
+
+    in_mid_run({"replaced": replace, "cut": partial(os.truncate, file, MIB), "removed": file.unlink}[change])
+    with pytest.raises((ValueError, FileNotFoundError)):
+        session.on(0).load_checkpoint(file, keep=True)
+    assert not any(map(entries, fleet.pids))
+
+
+def test_a_load_whose_file_stalls_in_mid_run_can_be_cancelled(session, file, in_mid_run):
+    def cancel(*_):
+        if has_stalled.is_set():
+            raise InterruptedError
+
+    has_stalled, is_back = threading.Event(), threading.Event()
+    in_mid_run(lambda: has_stalled.set() or is_back.wait(60))
+    try:
+        with raises_within(PROMISE_S, InterruptedError):
+            session.on(0).load_checkpoint(file, progress=cancel)
+    finally:
+        is_back.set()
+    assert loads_halves(session, file)
+
+
+@pytest.mark.long
+def test_a_file_that_stalls_in_mid_run_is_no_silent_link(session, file, in_mid_run):
+    in_mid_run(partial(time.sleep, LINK_SILENCE_S + 3))
+    held = session.on(0).load_checkpoint(file)
+    assert session.on(0).call(digest, held).get() == digest({"w": WEIGHTS})
+
+
+@pytest.mark.parametrize("fault", ["flip", "cut"])
+@pytest.mark.parametrize("after_bytes", [MIB, 2 * MIB + 8, 2 * MIB + 16, 5 * MIB])
+def test_a_link_that_fails_in_a_chunk_or_its_digest_ends_the_load(file, monkeypatch, fault, after_bytes):
+    def strike_this(stream, buffers, *rest):
+        if sum(map(len, buffers)) > MIB and not struck:
+            time.sleep(0.2)  # The request has passed by then.
+            struck.append(proxy.strike(fault, "in", after_bytes))
+        return send(stream, buffers, *rest)
+
+    send, struck = sender.send_chunks, []
+    monkeypatch.setattr(courier, "usable_cores", lambda: 1)
+    with pytest.raises(oarlock.LinkFailed, match="push"), proxied_session() as (session, proxy):
+        session.call(lack_the_folder).gather()
+        monkeypatch.setattr(sender, "send_chunks", strike_this)
+        with raises_within(PROMISE_S, oarlock.LinkFailed) as caught:
+            session.on(2).load_checkpoint(file)
+        raise caught.value

@@ -1,5 +1,6 @@
 """Later sessions of a supervisor get its pinned shards from hosts, which keep them while it lives."""
 
+import contextlib
 import gc
 import os
 import shutil
@@ -12,14 +13,17 @@ from functools import partial
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 import oarlock
 from oarlock._codec.tensor_slices import SliceReader
-from oarlock._controller.transfer import checkpoints, shard_names
+from oarlock._controller.transfer import checkpoints, push, shard_names
 from oarlock._controller.transfer.pins import Pins
+from oarlock._worker.cached_shards import CacheClient
+from oarlock._worker.staging import Staged
 from tests.support import sessions
 from tests.support.fleet import status_of, until
-from tests.transfer.faults import plant
+from tests.transfer.faults import lack_files, plant
 from tests.transfer.test_pins import LARGE, load_into, lose_a_session, served, set_up, versions, write
 from tests.transfer.test_shards_kept import entries
 
@@ -201,3 +205,33 @@ def test_first_runs_that_overlap_hash_once(tmp_path, monkeypatch, first_fails):
             loads = [pool.submit(load, each) for each in all_three]
     assert [each.result() for each in loads if not each.exception()] == [{1}] * (3 - first_fails)
     assert len(hashed) == 1 + first_fails
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_host_that_lacks_its_shard_gets_it_while_the_others_check_theirs(tmp_path, monkeypatch, is_damaged):
+    def check_only_after(marker):
+        def wait_and_check(staged, chunks, digests, threads, watch, piece):
+            until(lambda: watch() or marker.exists(), 60)
+            return matching(staged, chunks, digests, threads, watch, piece)
+
+        matching, Staged.matching = Staged.matching, wait_and_check
+
+    def load(session):
+        session.call(lack_files).gather()
+        with pins.applied_to(session._generation, load):
+            held = session.load_checkpoint(file, {"w": 0}, progress=lambda count, _: count and marker.touch())
+        assert all(map(np.array_equal, (each["w"][0] for each in held.gather()), weights))
+
+    monkeypatch.setattr(push, "_LONG_CHECK_BYTES", MIB)
+    pins, marker, file = Pins(), tmp_path / "arrived", tmp_path / "model.safetensors"
+    save_file({"w": (weights := np.arange(2 * MIB).reshape(2, -1))}, file)
+    with oarlock.local_fleet(2, 1) as fleet, oarlock.Session(2, hosts=fleet.hosts) as session:
+        load(session)
+        pid = fleet.pids[fleet.hosts.index(session.members[0].host)]
+        [(name, path)] = until(partial(entries, pid)).items()
+        if is_damaged:
+            session.on(0).call(plant, name, path.read_bytes()[:-4] + b"oops").get()
+        marker.unlink()
+        session.on(0).call(check_only_after, marker).get()
+        session.on(1).call(lambda: setattr(CacheClient, "find", lambda *_: contextlib.nullcontext())).get()
+        load(session)

@@ -186,14 +186,14 @@ def test_many_pushes_at_once_stay_within_the_usual_descriptor_limit(sessions, wo
         import numpy as np, oarlock
         from oarlock._controller.transfer import push, sender
 
-        def slowly(stream, pieces, on_slice, send=sender.send_chunks):
+        def slowly(stream, pieces, on_slice, *rest, send=sender.send_chunks):
             # Pushes are held until no more connections open, so that they overlap as larger ones would.
             arrivals.append(time.monotonic())
             while not crowded.is_set() and not crowded.wait(1):
                 on_slice(True)  # Or a long hold would be a silent link.
                 if time.monotonic() > arrivals[-1] + 2:
                     crowded.set()
-            return send(stream, pieces, on_slice)
+            return send(stream, pieces, on_slice, *rest)
 
         def scatter(number):
             session = started[number % sessions]
@@ -213,10 +213,10 @@ def test_many_pushes_at_once_stay_within_the_usual_descriptor_limit(sessions, wo
 
 
 def test_a_chunk_damaged_on_its_connection_ends_the_generation(monkeypatch):
-    def send_other_bytes(stream, pieces, on_slice, send=sender.send_chunks):
+    def send_other_bytes(stream, pieces, on_slice, *rest, send=sender.send_chunks):
         data = b"".join(pieces)
         if len(data) < MIB:
-            return send(stream, pieces, on_slice)
+            return send(stream, pieces, on_slice, *rest)
         send(stream, [bytes(len(data))], on_slice)
         return checksum(data)
 

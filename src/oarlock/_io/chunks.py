@@ -22,7 +22,7 @@ _LOOPBACK_BYTES = 256 << 10
 
 
 def _move(
-    stream: ByteStream, sending: bool, buffers: Sequence[Any], on_progress: OnProgress, checksum: int = 0
+    stream: ByteStream, sending: bool, buffers: Sequence[Any], on_progress: OnProgress, checksum: int
 ) -> int:
     fd = stream.write_fd if sending else stream.read_fd
     try:
@@ -39,9 +39,11 @@ def _move(
     return checksum
 
 
-def send_chunks(stream: ByteStream, buffers: Sequence[Any], on_progress: OnProgress) -> int:
-    """Writes contiguous buffers without joining them. Returns their checksum."""
-    return _move(stream, True, buffers, on_progress)
+def send_chunks(
+    stream: ByteStream, buffers: Sequence[Any], on_progress: OnProgress, checksum: int = 0
+) -> int:
+    """Writes contiguous buffers without joining them. Returns their checksum, as `receive_chunks` does."""
+    return _move(stream, True, buffers, on_progress, checksum)
 
 
 def receive_chunks(

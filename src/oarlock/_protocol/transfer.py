@@ -39,6 +39,9 @@ class Shard(Struct, array_like=True):
 class FromCache(Struct, tag=True):
     """The worker's own host, which has all of a shard or none."""
 
+    only_looks: bool = False
+    """The answer then says whether it seems to have it, which takes no checking."""
+
 
 class FromFiles(Struct, tag=True):
     """The host's own copy of a checkpoint. The shard is the canonical serialization of these arrays."""
@@ -83,12 +86,15 @@ class FromHosts(Struct, tag=True):
     """More shards are likely to follow from the same hosts."""
     patience_s: float = 0
     """If set, a host that takes longer over a chunk counts as busy, and none fails for being slow."""
-    dial_s: float = 4.0
-    """For reaching a host. A restore makes two attempts, and each ends before its idle connections close."""
+    hurry_s: float = math.inf
+    """If no chunk has come by then, a host fails unless it is sending one with hardly a pause."""
 
 
 class FromController(Struct, tag=True):
-    """The chunks, which must be consecutive, follow the request. Then comes a frame with their checksum."""
+    """The chunks, which must be consecutive, follow the request. Then comes a frame with their checksum.
+
+    Where the request has an empty digest, that comes just after its chunk.
+    """
 
     cores: list[int] = []
     """Both ends run on these meanwhile, if any."""
@@ -123,6 +129,7 @@ class Arrived(Struct, array_like=True):
     exhausted: str = ""
     """If set, the worker has no room for the push and will hang up. It names the limit."""
     surveyed: Surveyed | None = None
+    seems_cached: bool = False
 
 
 SHARD_REQUEST, ARRIVED = decoder_for(ShardRequest | str), decoder_for(Arrived)

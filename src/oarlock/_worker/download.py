@@ -27,7 +27,7 @@ SOURCE_TIMEOUT_S = 2.0
 """For a source that owes bytes and sends none."""
 STALL_TIMEOUT_S = SOURCE_TIMEOUT_S + 1
 """For the shard to grow, or a handshake to get on. Later, so that another source can first take over."""
-_CHUNK_TIMEOUT_S = 20.0
+_CHUNK_TIMEOUT_S, _PAUSE_S = 20.0, 0.5
 _TOLERATED_MISMATCHES = 2
 """For a thread, beyond one for each match. A file may differ from the controller's in only a few places."""
 
@@ -64,6 +64,7 @@ class Download:
         self._stopped = self._moved = self._lacks_memory = False
         self._limit_s = fetch.source.limit_s if isinstance(fetch.source, FromHosts) else math.inf
         self._patience_s = fetch.source.patience_s if isinstance(fetch.source, FromHosts) else 0
+        self._hurry_at_s = time.monotonic() + getattr(fetch.source, "hurry_s", math.inf)
         self.failed: set[str] = set()
         self.busy: set[str] = set()
 
@@ -103,8 +104,10 @@ class Download:
         def on_slice(moved: bool) -> None:
             self._check()
             self._moved |= moved and (writing.locked() or not reader)
-            if silence.lasted_s(moved) > SOURCE_TIMEOUT_S:
+            if (silent_s := silence.lasted_s(moved)) > SOURCE_TIMEOUT_S:
                 raise ChannelTimeout("the source is silent")
+            if time.monotonic() > self._hurry_at_s and (silent_s > _PAUSE_S or not writing.locked()):
+                raise ChannelTimeout("the source is too late")
             if chunk_time.lasted_s(not writing.locked()) > (self._patience_s or _CHUNK_TIMEOUT_S):
                 raise SourceBusy if self._patience_s else ChannelTimeout("the source is too slow")
 
@@ -167,6 +170,7 @@ class Download:
                     self.learned[index] = digest
                 if matched := self._learns or digest == self._digests[index]:
                     del self._claimed[writing]
+                    self._hurry_at_s = math.inf
                     self._on_chunk(index)
                     self._staged.add([index])
                 return matched

@@ -27,7 +27,7 @@ from oarlock._os.limits import exhaustion
 from oarlock._os.threads import start_thread
 from oarlock._protocol import holds
 from oarlock._protocol.idle_readers import IdleReaders
-from oarlock._protocol.shard_cache import KEEP, chunk_count, digest_of
+from oarlock._protocol.shard_cache import DIGEST_BYTES, KEEP, chunk_count, digest_of
 from oarlock._protocol.transfer import (
     CHECKSUM_BYTES,
     MAX_MESSAGE_BYTES,
@@ -101,13 +101,14 @@ class _Connection:
         failed: Sequence[str] = (),
         busy: Sequence[str] = (),
         surveyed: Surveyed | None = None,
+        seems_cached: bool = False,
     ) -> None:
         chunks = [self.arrived.popleft() for _ in range(len(self.arrived))]
         write_frame(
             self.stream,
             MESSAGE,
             0,
-            msgspec.msgpack.encode(Arrived(chunks, final, [*failed], [*busy], surveyed=surveyed)),
+            msgspec.msgpack.encode(Arrived(chunks, final, [*failed], [*busy], "", surveyed, seems_cached)),
             self.await_link,
         )
         self._in_hand[self.stream] = self._reported_at_s = time.monotonic()
@@ -179,6 +180,9 @@ class Receiver:
         piece: Piece = bulk.piece if request.gives_way else contextlib.nullcontext
         if request.gives_way and request.call_stream is not None:
             piece = bulk.piece_for(request.call_stream, shard.size_bytes)
+        if isinstance(source, FromCache) and source.only_looks:
+            with self._cache.find(shard.name, connection.keep_alive) as fd:
+                return connection.report(True, seems_cached=fd is not None)
         if isinstance(source, FromCache):
             self._take_from_cache(connection, request, piece)
         elif isinstance(source, FromController):
@@ -195,7 +199,7 @@ class Receiver:
                 )
             else:
                 idle = self._idle if source.keeps_connections else None
-                host = partial(HostSource, shard=shard, secret=self._secret, idle=idle, dial_s=source.dial_s)
+                host = partial(HostSource, shard=shard, secret=self._secret, idle=idle)
                 download.run(
                     [*map(host, source.addresses)],
                     connection.keep_alive,
@@ -247,7 +251,9 @@ class Receiver:
             is_own = staged.await_claim(index, watch)
             into = staged.writable(index, 1, watch) if is_own else staged.scratch(index)
             summed = receive_chunks(stream, [into], watch, summed)
-            if not is_own or digest_of([into]) == digest:
+            if not digest:
+                summed = receive_chunks(stream, [late := memoryview(bytearray(DIGEST_BYTES))], watch, summed)
+            if not is_own or digest_of([into]) == (digest or late):
                 staged.add([index] * is_own)
                 connection.arrived.append(index)
             else:

@@ -31,6 +31,8 @@ from oarlock._protocol.shard_cache import (
 from oarlock._protocol.transfer import Shard
 from oarlock.errors import ChannelError, CorruptFrame
 
+_DIAL_S = 4.0
+"""A restore makes two attempts, and each ends before its idle connections close."""
 Write: TypeAlias = Callable[[memoryview], object]
 """Writes one chunk, and returns soon after its `OnProgress` raises."""
 
@@ -84,17 +86,15 @@ class FileSource:
 class HostSource:
     """The cache of a host's agent."""
 
-    def __init__(
-        self, address: str, shard: Shard, secret: bytes, idle: IdleReaders | None, dial_s: float
-    ) -> None:
-        self.name, self._shard, self._secret, self._idle, self._dial_s = address, shard, secret, idle, dial_s
+    def __init__(self, address: str, shard: Shard, secret: bytes, idle: IdleReaders | None) -> None:
+        self.name, self._shard, self._secret, self._idle = address, shard, secret, idle
 
     @contextlib.contextmanager
     def open(self, on_slice: OnProgress) -> Iterator[Reader]:
         request, idle, reader = Read(self._shard.name, self._shard.size_bytes), self._idle, None
         if not (stream := idle.resume(self.name, request, time.monotonic()) if idle else None):
             hello = Hello(ROUTE, body=msgspec.msgpack.encode(request))
-            watch = deadline(self._dial_s, "connecting", lambda: on_slice(False))
+            watch = deadline(_DIAL_S, "connecting", lambda: on_slice(False))
             stream, _ = dial(self.name, self._secret, hello, watch, on_input=lambda: on_slice(True))
             narrow(stream, buffers=False)
         try:

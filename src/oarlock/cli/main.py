@@ -25,6 +25,7 @@ from oarlock._store.server import serve
 from oarlock._version import VERSION
 from oarlock.bench.cold_start import cold_start
 from oarlock.bench.fleet import fleet
+from oarlock.bench.saves import save
 from oarlock.bench.subcommands import app as bench
 from oarlock.bench.swap_tail import swap_tail
 from oarlock.bench.transfer_subcommands import beside, load, swap
@@ -36,7 +37,7 @@ from oarlock.cli.status import status
 from oarlock.errors import OarlockError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, help=__doc__)
-for benchmark in (load, cold_start, swap, swap_tail, beside, fleet):
+for benchmark in (load, cold_start, save, swap, swap_tail, beside, fleet):
     bench.command()(benchmark)
 app.add_typer(bench, name="bench")
 app.command(context_settings=SETTINGS)(run)

@@ -7,7 +7,10 @@ Either takes reading all of it, in scans, which workers that have the very same 
 from __future__ import annotations
 
 import contextlib
+import math
 import os
+import time
+from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -21,7 +24,7 @@ from oarlock._controller.transfer.file_reads import Read
 from oarlock._os.limits import naming_limits
 
 _T = TypeVar("_T")
-_THREADS = 8
+_THREADS, _WAIT_S = 8, 0.1
 
 
 class _Abandoned(Exception):
@@ -34,8 +37,14 @@ class DamageCheck:
     def __init__(self, wanted: Mapping[str, TensorSlice], links: Mapping[str, str], read: Read) -> None:
         """`wanted` has resolved paths, and `links` the given ones, beside which digests lie."""
         self._by_file = defaultdict[str, dict[str, TensorSlice]](dict)
+        self._places, self._size_bytes = defaultdict[str, list[tuple[int, int]]](list), 0
+        """By file, each tensor's offset, and the bytes of the wanted ones that come before it."""
         for name, whole in wanted.items():
-            self._by_file[whole.path][name] = whole
+            self._by_file[path := whole.path][name], (start, stop) = whole, span_of(whole)
+            self._places[path].append((start, self._size_bytes))
+            self._size_bytes += stop - start
+        for places in self._places.values():
+            places.sort()
         self._links = {real: link for real, link in links.items() if real in self._by_file and link != real}
         self.read, self._has_passed, self._is_abandoned = read, False, False
         self.findings: dict[Scan, Finding] = {}
@@ -46,16 +55,33 @@ class DamageCheck:
         self._for_each([*self._by_file], lambda real: scans.extend(self._scans_of(real)))
         return sorted(scans, key=lambda scan: (scan.encoded_path, scan.span or ()))
 
-    def require(self) -> None:
-        """Makes the scans that have no findings yet, and judges the files, unless they have passed."""
+    def require(self, share_read: Callable[[], float] = lambda: 1, lead_bytes: int = 0) -> None:
+        """Makes the scans that have no findings yet, and judges the files, unless they have passed.
+
+        Scans stay within `lead_bytes` of another reader, who has read that share of the tensors, in order.
+        """
+
+        def find_when_due(scan: Scan) -> None:
+            while scan not in self.findings and due[scan] > share_read() * self._size_bytes + lead_bytes:
+                self._stop_if_abandoned()
+                time.sleep(_WAIT_S)
+            self._find(scan)
+
         while not self._has_passed:
             try:
-                self._for_each(self.scans(), self._find)
+                due = {scan: self._bytes_before(scan) for scan in self.scans()}
+                self._for_each(sorted(due, key=due.__getitem__), find_when_due)
                 self._for_each([*self._by_file], self._judge)
                 self._has_passed = not self._forget_moved_links()
             except (OSError, ValueError):
                 if self._is_abandoned or not self._forget_moved_links():
                     raise
+
+    def _bytes_before(self, scan: Scan) -> int:
+        """Of the tensors that come before any that it reaches."""
+        places, (start, stop) = self._places[os.fsdecode(scan.encoded_path)], scan.span or (0, math.inf)
+        reached = places[max(bisect_left(places, (start,)) - 1, 0) : bisect_left(places, (stop,))]
+        return min((before for _, before in reached), default=0)
 
     def _forget_moved_links(self) -> bool:
         links = self._links.items()

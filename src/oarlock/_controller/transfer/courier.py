@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import math
 import os
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -22,7 +24,7 @@ from oarlock._controller.transfer.jobs import Batch, Job, Jobs
 from oarlock._controller.transfer.routes import Send, Target, Value
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.serving_detector import Serving
-from oarlock._controller.transfer.shard_names import CheckpointShare
+from oarlock._controller.transfer.shard_names import CheckpointShare, learn_digest
 from oarlock._controller.transfer.turns import Turns
 from oarlock._health.bulk_work import BULK_BYTES
 from oarlock._os.cpu_limits import usable_cores
@@ -43,6 +45,8 @@ _NEAR_RUN_CHUNKS, _FAR_RUN_CHUNKS = 32, 16
 """A connection stands idle between runs, and each run takes the GIL several times."""
 _NEAR_PIECE_CHUNKS, _FAR_PIECE_CHUNKS = 4, 1
 """A few milliseconds of work."""
+_BRIEF_S = 0.2
+"""For a lazy value's request. A checkpoint gets no name, and no host passes it on, until those are over."""
 _SHORT_CHUNKS, _SHORT_DEPTH = 16, 8
 """For so few chunks, handing work to threads takes longer than the work. One thread asks several workers."""
 _BRIEF_BYTES = 64 << 20
@@ -83,6 +87,8 @@ class Courier:
         self._issued, self._is_long = sum(means.serving.issued()), False
         self._stream, self._is_bulk = audience.stream, False
         self._copying_senders = _FAR_SENDERS if means.is_far else _COPYING_SENDERS
+        self._brief_chunks = 1
+        """About as many as one request carries in `_BRIEF_S`."""
         self._call_stream = audience.stream if is_call else None
 
     def weigh(self, values: list[Value]) -> int:
@@ -138,8 +144,11 @@ class Courier:
 
     def fetch_on_host(self, targets: Iterable[Target], source: Callable[[Target], Source]) -> None:
         """Has workers fetch what they lack from a source on their own host."""
+        self.jobs.run(self.batch_on_host(targets, source))
+
+    def batch_on_host(self, targets: Iterable[Target], source: Callable[[Target], Source]) -> Batch:
         if not (targets := [target for target in targets if target.missing or target.is_early]):
-            return
+            return Batch([], 0)
         short = all(target.chunk_count <= _SHORT_CHUNKS for target in targets)
         at_once = MOST_REQUESTS if short or self._means.is_far else self.cores()
         crowd, jobs = Counter(target.host for target in targets), []
@@ -150,9 +159,11 @@ class Courier:
             )
             jobs.append(partial(self.start, target, request))
         depth = _SHORT_DEPTH if short else 1
-        self.jobs.run(Batch(jobs, -(-min(len(jobs), at_once) // depth), depth))
+        return Batch(jobs, -(-min(len(jobs), at_once) // depth), depth)
 
-    def batch_of(self, sends: list[Send], is_seeding: bool = False) -> Batch:
+    def batch_of(
+        self, sends: list[Send], is_seeding: bool = False, may_send: Callable[[], bool] = lambda: True
+    ) -> Batch:
         """If `is_seeding`, a chunk that another push of its crowd takes is removed from its send."""
         if not (chunks := sum(len(send.chunks) for send in sends)):
             return Batch([], 0)
@@ -169,7 +180,7 @@ class Courier:
             threads = 1 if short else max(len(sends), math.isqrt(2 * chunks))
             threads, longest = min(threads, cores), _NEAR_RUN_CHUNKS
         if any(send.targets[0].value.is_lazy for send in sends):
-            threads, longest = min(threads, self._copying_senders), 1  # Each holds a copy of its run.
+            threads = min(threads, self._copying_senders)  # Each holds copies of two chunks.
         if (first := sends[0].targets[0].value).pushes > 1:
             threads = min(threads, 2 * self._senders(first))
         longest = min(longest, -(-chunks // threads))
@@ -177,25 +188,12 @@ class Courier:
         for targets, wanted in sends:
             member = targets[0].value.member if is_seeding else None
             is_alone = len(targets) == 1 and not (member and member.pushes > 1)
-            send = partial(self._send_run, dict.fromkeys(targets, 0), core_sets, member, wanted)
+            send = partial(self._send_run, dict.fromkeys(targets, 0), core_sets, member, wanted, may_send)
             jobs.append([partial(send, run) for run in routes.runs(wanted, longest if is_alone else 1)])
         # Across values first, so that the threads at work lead to different workers.
         in_turn: Iterable[Job | None] = itertools.chain(*itertools.zip_longest(*jobs))
         depth = min(len(sends), _SHORT_DEPTH) if threads == 1 else 1
         return Batch(filter(None, in_turn), threads, depth, partial(self._senders, first))
-
-    def early_batch(self, targets: list[Target], may_send: Callable[[Target, int], bool]) -> Batch:
-        """Sends chunks in the order in which they are hashed, for as long as `may_send` says."""
-
-        def send() -> None:
-            for chunk, at in chunks:
-                if not may_send(targets[at], chunk):
-                    return
-                self._send({targets[at]: 0}, [], [chunk]).finish()
-
-        chunks = iter(sorted((chunk, at) for at, target in enumerate(targets) for chunk in target.missing))
-        threads = min(self._senders(targets[0].value), self._copying_senders) if targets else 0
-        return Batch([send] * threads, threads)
 
     def _core_sets(self, threads: int) -> list[list[int]]:
         """Cores for each sender and its receiver. Left alone, threads that wake each other crowd on a few."""
@@ -210,53 +208,70 @@ class Courier:
         core_sets: list[list[int]],
         member: Member | None,
         wanted: set[int],
+        may_send: Callable[[], bool],
         run: list[int],
     ) -> Exchange | None:
         """A worker gives way by holding its answer back, so beside steps a run goes in pieces."""
         most = _FAR_PIECE_CHUNKS if self._means.is_far else _NEAR_PIECE_CHUNKS
         with self._choosing:
             value = next(iter(loads)).value
-        if member:
-            wanted.difference_update([index for index in run if not member.take(index)])
         exchange = None
-        for rest in routes.runs(wanted.intersection(run), len(run)):
-            while rest:
+        while run and may_send():
+            count, takes_turns = self._brief_chunks if value.is_lazy else len(run), self._takes_turns()
+            if takes_turns or (count > most and self.gives_way()):
+                count = most
+            piece, run = run[:count], run[count:]
+            if member:
+                wanted.difference_update([index for index in piece if not member.take(index)])
+            for part in routes.runs(wanted.intersection(piece), count):
                 if exchange:
                     exchange.finish()
-                if self._takes_turns():
+                if takes_turns:
                     with self._means.turns.one_of(self._senders(value), self._await_turn):
-                        self._send(loads, core_sets, rest[:most]).finish()
-                    exchange, rest = None, rest[most:]
-                else:
-                    count = most if len(rest) > most and self.gives_way() else len(rest)
-                    exchange, rest = self._send(loads, core_sets, rest[:count]), rest[count:]
+                        self._send(loads, core_sets, part).finish()
+                exchange = None if takes_turns else self._send(loads, core_sets, part)
+            if exchange and run:
+                exchange.finish()
+                exchange = None
         return exchange
 
     def _send(self, loads: dict[Target, int], core_sets: list[list[int]], run: list[int]) -> Exchange:
         """Sends to the target with the fewest runs under way, so that quick links carry more."""
         with self._choosing:
-            target = min(loads, key=loads.__getitem__)
+            target, began_s = min(loads, key=loads.__getitem__), time.monotonic()
             loads[target] = loads.pop(target) + 1
             cores = core_sets.pop() if core_sets and not self._means.serving.anywhere(False) else []
 
         def hear(answer: Arrived) -> None:
             target.hear(answer)
+            if answer.final:
+                fit = int(len(run) * _BRIEF_S / (time.monotonic() - began_s))
+                self._brief_chunks = max(1, min(fit, 2 * self._brief_chunks, _NEAR_RUN_CHUNKS))
             with self._choosing:
                 loads[target] -= answer.final
                 if answer.final and cores:
                     core_sets.append(cores)
 
-        serialized = target.value.serialized
+        serialized, request = target.value.serialized, target.request(FromController(cores), run)
         assert serialized
-        bounds = chunk_bounds(serialized.size_bytes, run[0], len(run))
-        pieces = self.read(serialized, partial(serialized.pieces, *bounds))
-        return self.start(target, target.request(FromController(cores), run), pieces, hear)
+        if not isinstance(serialized, CheckpointShare):
+            spans = [(each, 1) for each in run] if serialized.lazy else [(run[0], len(run))]
+            batches = (serialized.pieces(*chunk_bounds(serialized.size_bytes, *each)) for each in spans)
+            return self.start(target, request, batches, hear)
+
+        def read(index: int, digest: bytes) -> list[Any]:
+            pieces = serialized.pieces(*chunk_bounds(serialized.size_bytes, index))
+            return pieces if digest else [*pieces, learn_digest(target.value.digests, index, pieces)]
+
+        reads = self._means.file_reads.ahead(self.jobs.check, map(read, run, request.digests))
+        with contextlib.closing(reads):
+            return self.start(target, request, reads, hear)
 
     def start(
         self,
         target: Target,
         request: ShardRequest,
-        pieces: list[Any] | None = None,
+        batches: Iterable[list[Any]] | None = None,
         hear: Callable[[Arrived], None] | None = None,
     ) -> Exchange:
         connections, check = self._means.connections, self.jobs.check
@@ -264,5 +279,5 @@ class Courier:
             self._generation, connections, check, target.rank, hear or target.hear, self.note_progress
         )
         request.gives_way, request.call_stream = self.gives_way(), self._call_stream
-        exchange.start(request, pieces)
+        exchange.start(request, batches)
         return exchange

@@ -1,26 +1,29 @@
 """Names the shares of a large checkpoint, and checks it for damage, while its bytes are already on their way.
 
 Workers whose hosts have the controller's very files read and hash their own shares, all at once. The
-controller hashes the rest, and meanwhile sends them to the hosts that have no files. A shard that some host
-seems to keep already is only hashed. Whatever arrives early stays nameless, and unseen, until all has passed.
+controller sends the rest to the hosts that have no files, and hashes each chunk as it does. It hashes ahead
+only if a name is wanted sooner: to pass a shard on to other hosts, or because one seems to keep it already.
+Whatever arrives early stays nameless, and unseen, until all has passed.
 """
 
 from __future__ import annotations
 
 import contextlib
 import os
-import threading
+import time
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import cache, partial
 
 from oarlock._codec.tensor_slices import FileVersion, maker
 from oarlock._controller.transfer.courier import Courier, Means
 from oarlock._controller.transfer.crowds import Member
 from oarlock._controller.transfer.holders import HolderSearch
-from oarlock._controller.transfer.jobs import Batch
-from oarlock._controller.transfer.routes import Target, Value
+from oarlock._controller.transfer.jobs import Batch, Job
+from oarlock._controller.transfer.routes import Send, Target, Value
+from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.shard_names import CheckpointShare
 from oarlock._io.byte_stream import SLICE_S
+from oarlock._os.cpu_limits import available_memory_bytes
 from oarlock._os.file_marks import open_marked
 from oarlock._os.threads import start_thread
 from oarlock._protocol.shard_cache import sketch_bounds, sketch_of
@@ -30,6 +33,8 @@ from oarlock.errors import ResourceExhausted
 Join = Callable[[Value, str], Member | None]
 _MOST_FILES = 512
 """Each takes a descriptor."""
+_LEAD_SHARE = 4
+"""Scans may be ahead by one byte in so many of the available memory."""
 
 
 class FirstLoad:
@@ -37,7 +42,7 @@ class FirstLoad:
         self._means, self._courier, self._shares = means, courier, shares
         self._read = partial(means.file_reads.run, courier.jobs.check)
         self._damage = next(iter(shares.values())).damage
-        self._is_hashed, self._unfinished = threading.Event(), 0
+        self._members: list[Member] = []
         node_of = means.generation.spec.node_of
         self.targets = [Target(each, each.ranks[0], node_of(each.ranks[0]).address) for each in shares]
         """One for each share, which may have got some of it."""
@@ -79,7 +84,8 @@ class FirstLoad:
             return sketch_of(size_bytes, self._shares[value].read(*sketch_bounds(size_bytes)))
 
         sketches = {value: self._read(partial(sketch, value)) for value in values}
-        crowded = {v for v in values if (member := join(v, sketches[v])) and member.pushes > 1}
+        members = {value: member for value in values if (member := join(value, sketches[value]))}
+        self._members, crowded = [*members.values()], {v for v, each in members.items() if each.pushes > 1}
         size_bytes, jobs = sum(value.shard.size_bytes for value in values), self._courier.jobs
         found = holders.find([*sketches.values()], size_bytes, jobs.check, jobs.search, lambda _: True)
         return crowded | {value for value in values if found.get(sketches[value])}
@@ -118,27 +124,48 @@ class FirstLoad:
 
     def hash_rest(self, hashing: Batch) -> None:
         """Also judges the files. Sends go on until both are done."""
-        jobs, counting = [*hashing.jobs], threading.Lock()
-        check = [self._damage.require] if self._damage else []
-        self._unfinished = len(jobs) + len(check)
 
-        def counted(job: Callable[[], object]) -> None:
-            job()
-            with counting:
-                self._unfinished -= 1
-                if not self._unfinished:
-                    self._is_hashed.set()
+        def hash_if_needed(job: Job) -> None:
+            while unsent and all(member.pushes == 1 for member in self._members):
+                time.sleep(SLICE_S)
+                self._courier.jobs.check()
+            if unsent or not is_hashed():
+                job()
 
         early = [each for each in self.targets if each.is_early and not each.surveyed.has_files]
-        self._courier.jobs.run(
-            hashing._replace(jobs=[partial(counted, job) for job in jobs]),
-            Batch([partial(counted, job) for job in check], 1),
-            self._courier.early_batch(early if self._unfinished else [], self._await_digest),
+        unhashed = [each for each in self.targets if not all(each.value.digests)]
+        is_hashed = cache(lambda: all(all(each.value.digests) for each in unhashed))
+        unsent, unfinished, sends = (
+            list[Job](),
+            list[Job](),
+            [Send([each], {*each.missing}) for each in early],
         )
+        sending = _counted(self._courier.batch_of(sends, may_send=lambda: bool(unfinished)), unsent)
+        checking = _counted(Batch([partial(self._judge, unhashed)], 1), unfinished)
+        if all(each in early and self._is_for_one_host(each.value) for each in unhashed):
+            hashing = hashing._replace(jobs=[partial(hash_if_needed, job) for job in hashing.jobs])
+            self._courier.jobs.run(sending, _counted(hashing, unfinished), checking)
+        else:
+            self._courier.jobs.run(_counted(hashing, unfinished), checking, sending)
 
-    def _await_digest(self, target: Target, chunk: int) -> bool:
-        """Returns False once it is time to plan with the shards' names."""
-        while not (self._is_hashed.is_set() or target.value.digests[chunk]):
-            self._is_hashed.wait(SLICE_S / 4)
-            self._courier.jobs.check()
-        return not self._is_hashed.is_set()
+    def _is_for_one_host(self, value: Value) -> bool:
+        return len({self._means.generation.spec.node_of(rank).address for rank in value.ranks}) == 1
+
+    def _judge(self, unhashed: list[Target]) -> None:
+        """The scans stay so near to the hashing that the page cache can serve both from one read."""
+        if self._damage:
+            digests = max((each.value.digests for each in unhashed), key=len, default=[b"all"])
+            lead_bytes = available_memory_bytes() // _LEAD_SHARE
+            self._damage.require(lambda: 1 - digests.count(b"") / len(digests), lead_bytes)
+
+
+def _counted(batch: Batch, left: list[Job]) -> Batch:
+    """Adds an item to `left` for each job, until that has returned."""
+
+    def run(job: Job) -> Exchange | None:
+        exchange = job()
+        left.pop()
+        return exchange
+
+    left += (jobs := [*batch.jobs])
+    return batch._replace(jobs=[partial(run, job) for job in jobs])

@@ -57,6 +57,8 @@ _FIRST_REVIEW_S, _REVIEW_GROWTH, _TRIAL_CHUNKS = 3.0, 4, 2
 _FILE_PATIENCE_S, _FILLER_PATIENCE_S = 1.0, 3.0
 _CROWD_BYTES = 8 << 20
 """Sessions that want a smaller shard at once each get it by themselves."""
+_LONG_CHECK_BYTES = 128 << 20
+"""Checking a cached shard of this size takes longer than asking whether it is there."""
 _this_thread = threading.local()
 
 
@@ -130,6 +132,8 @@ class _Push:
         self._holders: Mapping[str, list[str]] = {}
         self._early: dict[int, Target] = {}
         self._members: list[Member] = []
+        self._beside: list[Batch] = []
+        """To run with the next round."""
 
     def deliver(self, transfer: int, values: list[tuple[Serialized, list[int]]], keep: bool) -> None:
         cost_bytes, planned = 0 if self._pusher.is_far else _SHARING_COST_BYTES, []
@@ -170,7 +174,7 @@ class _Push:
             for value in values:
                 value.member = self._join(value, value.shard.name)
             own = {value: [*filter(Target.is_filler, each)] for value, each in firsts.items()}
-            self._fetch({value: each for value, each in own.items() if each})
+            self._fetch(self._after_the_uncached({value: each for value, each in own.items() if each}))
             if late := {value: each for value, each in firsts.items() if each != own[value]}:
                 self._await_fillers([*itertools.chain(*late.values())])
                 self._fetch(late)
@@ -178,6 +182,20 @@ class _Push:
             self._leave_crowds()
         for wave in self._waves(others):
             self._courier.fetch_on_host(wave, lambda _: FromCache())
+
+    def _after_the_uncached(self, firsts: dict[Value, list[Target]]) -> dict[Value, list[Target]]:
+        """Fetches what no cache has while the other workers check theirs. Returns what is left to see to."""
+        repeats = [t for v, each in firsts.items() if v.is_repeat and v.shard.lasts for t in each]
+        large = [each for each in repeats if each.value.shard.size_bytes >= _LONG_CHECK_BYTES]
+        if len({each.host for each in large}) > 1:
+            self._courier.fetch_on_host(large, lambda _: FromCache(only_looks=True))
+        cached = {value: each for value, each in firsts.items() if all(t.seems_cached for t in each)}
+        if len(cached) in (0, len(firsts)):
+            return firsts
+        self._beside = [self._courier.batch_on_host(itertools.chain(*cached.values()), lambda _: FromCache())]
+        self._fetch({value: each for value, each in firsts.items() if value not in cached})
+        self._beside = []
+        return cached
 
     def _join(self, value: Value, name: str) -> Member | None:
         if not (value.shard.lasts and value.shard.size_bytes >= _CROWD_BYTES and self._pusher.fleet):
@@ -421,7 +439,8 @@ class _Push:
 
         if plan.sends and not all(plan.reads.values()):
             sends = sends._replace(jobs=[*sends.jobs, all_begun.set])
-        self._jobs.run(sends, Batch([partial(read, target) for target in plan.reads], MOST_REQUESTS))
+        beside, self._beside = self._beside, []
+        self._jobs.run(sends, Batch([partial(read, target) for target in plan.reads], MOST_REQUESTS), *beside)
         if plan.has_unsent:
             raise ValueError("a value changed while it was being sent to workers")
 

@@ -64,12 +64,14 @@ class Target:
         self.value, self.rank, self.host = value, rank, host
         self.chunk_count = chunk_count(value.shard.size_bytes)
         self.missing = set(range(self.chunk_count))
-        self.found_busy, self.surveyed = False, Surveyed()
+        self.found_busy, self.seems_cached, self.surveyed = False, False, Surveyed()
         self.is_early = False
         """It may have got chunks before the shard had a name, and has yet to hear that."""
 
     def request(self, source: Source, chunks: list[int], threads: int = 1) -> ShardRequest:
-        if isinstance(source, FromCache):  # That copy takes the place of all that the worker has.
+        if isinstance(source, FromCache) and source.only_looks:
+            chunks = []
+        elif isinstance(source, FromCache):  # That copy takes the place of all that the worker has.
             chunks, self.is_early = [*range(self.chunk_count)], False
         digests = [self.value.digests[index] for index in chunks] if self.value.digests else []
         return ShardRequest(self.value.shard, source, chunks, digests, threads)
@@ -83,6 +85,7 @@ class Target:
         self.value.failed_hosts.update(answer.failed)
         self.surveyed = answer.surveyed or self.surveyed
         self.found_busy |= bool(answer.busy)
+        self.seems_cached |= answer.seems_cached
 
     @property
     def can_be_sent_to(self) -> bool:

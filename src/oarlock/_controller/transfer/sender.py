@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from oarlock._controller.generation import Generation
@@ -70,8 +70,12 @@ class Exchange:
         self._stream: ByteStream | None = None
         self._answer: Inbound | None = None
 
-    def start(self, request: ShardRequest, pieces: list[Any] | None = None) -> None:
-        """Sends the request, and after it `pieces`. They are the caller's again when this returns."""
+    def start(self, request: ShardRequest, batches: Iterable[list[Any]] | None = None) -> None:
+        """Sends the request, and after it batches of buffers. They are the caller's again when this returns.
+
+        The link owes nothing while a batch is being made.
+        """
+        batch = next(batches := iter(batches or ()), None)
         stream = self._pool.reuse(self._rank)
         with self._on_the_link():
             if not stream:
@@ -79,11 +83,17 @@ class Exchange:
             self._stream, self._answer = stream, Inbound(stream, limit_bytes=MAX_MESSAGE_BYTES)
             send_chunks(stream, [message := pack(request)], self._on_slice)
             self._pool.sent_bytes += len(message)
-            if pieces:
+            if batch:
                 _size_pipe(stream, _WIDE_PIPE_BYTES)
                 assert isinstance(request.source, FromController)
+                checksum = 0
                 with confined_to(request.source.cores):
-                    checksum = send_chunks(stream, pieces, self._on_slice)
+                    while batch:
+                        checksum = send_chunks(stream, batch, self._on_slice, checksum)
+                        self._read_answers()
+                        self._owed.stop()
+                        batch = next(batches, None)
+                        self._owed.start()
                 start, stop = chunk_bounds(request.shard.size_bytes, request.chunks[0], len(request.chunks))
                 self._pool.sent_bytes += stop - start
                 write_frame(stream, CHUNK, 0, checksum.to_bytes(CHECKSUM_BYTES, "little"), self._on_slice)

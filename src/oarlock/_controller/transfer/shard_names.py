@@ -90,13 +90,22 @@ class CheckpointShare(Serialized):
         return [memoryview(self._whole)[start:stop]] if self._whole else super().pieces(start, stop)
 
 
+def learn_digest(digests: list[bytes], index: int, pieces: list[Any]) -> bytes:
+    """Raises `ValueError` if another thread has read other bytes for that chunk."""
+    # Hashing each of many small arrays would hand the GIL over for each.
+    digest = digest_of(pieces if len(pieces) <= _FEW_PIECES else [b"".join(pieces)])
+    digests[index] = digests[index] or digest
+    if digests[index] != digest:
+        raise ValueError("a checkpoint changed while it was being read")
+    return digest
+
+
 def digests_of(values: Sequence[Serialized], digests: list[list[bytes]], run: Run, read: Read) -> None:
     """Fills in those that are empty, of each chunk of each value. Raises what reading them does."""
 
     def hash_run(at: int, chunks: Iterable[tuple[int, list[Any]]]) -> None:
         for index, pieces in chunks:
-            # Hashing each of many small arrays would hand the GIL over for each.
-            digests[at][index] = digest_of(pieces if len(pieces) <= _FEW_PIECES else [b"".join(pieces)])
+            learn_digest(digests[at], index, pieces)
 
     runs = [(first, at, chunks) for at, v in enumerate(values) for first, chunks in _runs(v, digests[at])]
     # Across values first: slices of one checkpoint then read the same part of its files at the same time.
@@ -113,5 +122,7 @@ def _runs(value: Serialized, known: list[bytes]) -> Iterator[tuple[int, Iterable
     step = math.isqrt(len(wanted)) or 1
     step = min(step, _LAZY_RUN_CHUNKS) if value.lazy else step
     for run in (wanted[at : at + step] for at in range(0, len(wanted), step)):
-        chunks = ((index, value.pieces(*chunk_bounds(value.size_bytes, index))) for index in run)
+        chunks = (
+            (index, value.pieces(*chunk_bounds(value.size_bytes, index))) for index in run if not known[index]
+        )
         yield run[0], chunks if value.lazy else list(chunks)
