@@ -10,7 +10,7 @@ install: $(VENV)/installed
 $(VENV)/installed: pyproject.toml setup.py $(NATIVE)
 	test -x $(BIN)/python || $(PYTHON) -m venv $(VENV)
 	@echo 'Installing into $(VENV), which takes about a minute.'
-	$(BIN)/pip install --quiet --editable '.[dev,demo]'
+	$(BIN)/pip install --quiet --editable '.[dev,demo,etcd]'
 	touch $@
 
 # The tests start thousands of interpreters, which would each compile the package where bytecode is not written.
@@ -18,6 +18,7 @@ test: install
 	$(BIN)/python -m compileall -q src
 	$(BIN)/pytest -q -m alone
 	$(BIN)/pytest -q -m 'not alone' --numprocesses auto --dist loadgroup
+	@command -v etcd >/dev/null || echo 'Skipped tests/record/test_etcd.py, which needs the program etcd on the PATH.'
 
 lint: install
 	$(BIN)/ruff check .

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from oarlock._controller.record.etcd import SCHEME, EtcdStore
 from oarlock._controller.record.folder import FolderStore
 from oarlock._controller.record.format import Entry, Record, decode, encode
 from oarlock._controller.record.store import RECORD, Store
@@ -21,9 +22,11 @@ _ELECTION_S, _RETRY_S = 8.0, 0.1
 
 def open_store(where: object, name: str) -> Store:
     if not isinstance(where, str | os.PathLike) or not isinstance(path := os.fspath(where), str):
-        raise TypeError(f"record must be a folder, as a str or a Path, not {where!r}")
-    if not path or "://" in path:
-        raise ValueError("record must name a folder")
+        raise TypeError(f"record must be a folder or an etcd:// address, not {where!r}")
+    if path.startswith(SCHEME):
+        return EtcdStore(path, name)
+    if not path or "://" in path or path.startswith("etcd:"):  # A `Path` has lost a slash.
+        raise ValueError("record must be a folder, or a str of the form etcd://host:port,host:port")
     return FolderStore(path, name)
 
 

@@ -93,8 +93,9 @@ class Supervisor(Generic[_T]):
     `check(state)` runs on each session once a second, as a request would. A session is replaced if that
     raises three times in a row, or if it fails far more requests than the other replicas do.
 
-    `record` is a folder that keeps the pins and updates of the service `name`, so that its next program
-    serves the same version. Raises `Refused` if that is in use or damaged.
+    `record` keeps the pins and updates of the service `name`, so that its next program serves the same
+    version. It is a folder, which raises `Refused` if it is in use or damaged. Or it is
+    `etcd://host:port,...`, which several programs can share.
     """
 
     def __init__(
@@ -248,7 +249,8 @@ class Supervisor(Generic[_T]):
 
         With a record, it raises `Refused` unless `fn` and `prepare` are importable by name, and `args` are
         JSON's types or handles of durable saves. It is recorded once it has succeeded on one session, and is
-        never undone from then on.
+        never undone from then on. It returns once every live program has it, or raises `Overdue` and names
+        the rest.
         """
         self._wait(self._update_call(fn, args, key, version, prepare, between))
 
