@@ -6,7 +6,8 @@
 # Port 9420 has no secret: let only the kubelet and your monitoring reach it, as with a NetworkPolicy.
 # Kept shards, saved values and templates count towards the container's memory limit.
 # A pod drains before it stops, so leave a pod's worth of slots free. If its sessions cannot move, it waits for
-# 570 s. To remove the whole fleet, close the controllers and release their saved values first.
+# 570 s. To remove the whole fleet, close the controllers and release their saved values and records first.
+# A controller keeps its version through a restart with record=, on a volume of its own or in etcd.
 apiVersion: v1
 kind: Service
 metadata: {name: oarlock}
