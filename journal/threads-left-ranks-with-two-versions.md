@@ -65,4 +65,4 @@ A definition for every such call would have been simpler, but would have cost ea
 | Pickled whole | 18, 27, 18 | 41, 40, 29 |
 | The dict holds a ref | 29, 27, 28 | 107, 107, 145 |
 
-A call with no refs keeps its order. So by reading, an argument that only some ranks can unpickle still fails the call and leaves the others with newer mutable variables. Covering that would pickle every such call's arguments twice.
+A call with no refs keeps its order. By reading, we feared that an argument which only some ranks can unpickle would split its variables too. A trial showed that it ends the generation with `CollectiveMismatch`, so nothing is served from them.
