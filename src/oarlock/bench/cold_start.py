@@ -7,7 +7,7 @@ import tempfile
 import time
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, NoReturn
+from typing import Annotated
 
 import numpy as np
 import typer
@@ -16,22 +16,12 @@ from xxhash import xxh3_64_intdigest
 
 import oarlock
 
+from .oarlock_tasks import hide_files
 from .options import Hosts, Json, Transport, parse_layout, parse_size, report
 from .workload import Array, require
 
 Source = StrEnum("Source", "controller files saved")
 _LIMIT_S = 600.0
-
-
-def _hide_files() -> None:
-    """Simulated hosts would find the controller's."""
-    from oarlock._codec.tensor_slices import SliceReader
-    from oarlock._worker.survey import Survey
-
-    def absent(*_: object) -> NoReturn:
-        raise FileNotFoundError
-
-    Survey._look = SliceReader.read = absent  # type: ignore[method-assign, assignment]
 
 
 def _digest(weights: dict[str, Array]) -> int:
@@ -44,7 +34,7 @@ def _measure(hosts: list[str] | None, replicas: int, size_bytes: int, source: So
 
     def set_up(session: oarlock.Session) -> None:
         if source is Source.controller:
-            session.call(_hide_files).get()
+            session.call(hide_files).get()
         began_s = time.perf_counter()
         held = session.restore(saved) if saved else session.load_checkpoint(folder, keep=True)
         session.sync()

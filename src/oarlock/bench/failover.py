@@ -9,7 +9,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from enum import StrEnum
@@ -53,6 +53,8 @@ class Service:
     load_model: Callable[[oarlock.Session], oarlock.Ref]
     standby: int = 0
     shadow: bool = False
+    loaded_at: Sequence[float] = ()
+    """`load_model` may note here when its weights have arrived."""
 
 
 def scattered(shard_bytes: int, seed: int, session: oarlock.Session) -> oarlock.Ref:
@@ -168,9 +170,10 @@ def failover(layout: Layout, load: Load, fault: Fault, fault_at_s: float, servic
     """Raises `WrongAnswer` if any step that returns is inexact."""
     if not fault_at_s < load.duration_s:
         raise ValueError(f"--fault-at must be less than --duration, which is {load.duration_s:g}")
-    ready, ready_at = threading.Semaphore(0), list[float]()
+    ready, started_at, ready_at = threading.Semaphore(0), list[float](), list[float]()
 
     def set_up(session: oarlock.Session) -> tuple[SessionSystem, oarlock.Ref]:
+        started_at.append(time.perf_counter())
         system = SessionSystem(session, given_agents=True)
         shards = service.load_model(session)
         system.prepare(load.streams, load.rewrite)
@@ -218,8 +221,9 @@ def failover(layout: Layout, load: Load, fault: Fault, fault_at_s: float, servic
             "p50_ms": percentile(waits_s, 50) * 1000,
             "switched": _serving(supervisor) is not first,
             "switched_after_s": [round(at - struck_at, 2) for at in switched_at],
-            "set_up_after_s": [round(at - struck_at, 2) for at in ready_at if at > struck_at],
         }
+        for name, times in (("started", started_at), ("loaded", service.loaded_at), ("set_up", ready_at)):
+            figures[f"{name}_after_s"] = [round(at - struck_at, 2) for at in times if at > struck_at]
         with contextlib.suppress(oarlock.SessionClosed):  # Steps that are still queued count as lost.
             stack.close()
         return labels | figures | _over_time(finished_s, load.step_ms / 1000, struck_at - start)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import time
 from array import array
 from collections.abc import Callable
+from typing import NoReturn
 
 import ml_dtypes
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 import oarlock
 
 from . import meters
-from .workload import Array, Chain, Reduction, Sum
+from .workload import Array, Chain, Reduction, Sum, sample
 
 STEP_DTYPE = ml_dtypes.bfloat16
 
@@ -86,3 +87,23 @@ def term(reduction: Reduction, size_bytes: int, dtype: str) -> Array:
 
 def host_cpu_seconds() -> meters.CpuSeconds:
     return meters.cpu_seconds(meters.eldest_python())
+
+
+def hide_files() -> None:
+    """Simulated hosts would find the controller's."""
+    from oarlock._codec.tensor_slices import SliceReader
+    from oarlock._worker.survey import Survey
+
+    def absent(*_: object) -> NoReturn:
+        raise FileNotFoundError
+
+    Survey._look = SliceReader.read = absent  # type: ignore[method-assign, assignment]
+
+
+def warm_up(weights: dict[str, Array], seconds: float, computes: bool) -> list[bytes]:
+    """Returns samples of the weights. Work counts only the time for which it has had a core."""
+    clock = time.thread_time if computes else time.monotonic
+    until = clock() + seconds
+    while (left_s := until - clock()) > 0:
+        np.sort(np.arange(1 << 12)) if computes else time.sleep(left_s)
+    return [sample(weights[name][0]) for name in sorted(weights)]
