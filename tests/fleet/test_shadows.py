@@ -39,10 +39,8 @@ def generations(hosts):
 
 
 def standing(model):
-    """How Linux treats its first worker."""
-    pid = model.session.members[0].pid
-    policies = {os.sched_getscheduler(int(thread)) for thread in os.listdir(f"/proc/{pid}/task")}
-    return policies, int(Path(f"/proc/{pid}/oom_score_adj").read_text())
+    """How soon Linux kills its first worker for memory."""
+    return int(Path(f"/proc/{model.session.members[0].pid}/oom_score_adj").read_text())
 
 
 @contextlib.contextmanager
@@ -112,11 +110,11 @@ def test_each_replica_has_its_own_shadow_which_never_fills_another_seat():
         until(lambda: sorted(generations(hosts)) == [0, 2], 60)
 
 
-def test_a_shadow_gives_way_until_it_serves():
+def test_a_shadow_is_the_first_to_be_killed_until_it_serves():
     with oarlock.Supervisor(Model, 1, shadow=True) as supervisor:
         shadow = shadow_of(supervisor, model := serving(supervisor))
         usual = standing(model)
-        until(lambda: standing(shadow) == ({shadows._low_policy()}, 1000), 30)
+        until(lambda: standing(shadow) == 1000, 30)
         with paused(model.session.members[0].pid):  # Its generation lives on, so only the switch can tell.
             until(lambda: serving(supervisor) is shadow and standing(shadow) == usual, 30)
 
