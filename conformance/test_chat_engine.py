@@ -22,7 +22,7 @@ from examples.chat.batch import Full, Unavailable
 from examples.chat.checkpoint import Checkpoint
 from examples.chat.engine import MAX_FAILED_STEPS, Engine
 from examples.chat.model import PAGE_TOKENS, Row, Sampling
-from examples.chat.replica import Settings, load, supervise
+from examples.chat.replica import Settings, push, supervise, swap
 from examples.chat.step import Step
 from examples.chat.text import Codec
 from examples.chat.workers import PREFILL_TOKENS, Workers
@@ -277,7 +277,7 @@ def test_new_weights_come_between_texts_and_outlast_a_restart_and_the_old_files(
             session, new = workers_of(supervisor).session, checkpoint.with_new_weights()
             with held(session, session):
                 first = await anext(tokens := engine.generate(*TEXTS[SHORT], Sampling()))
-                update = asyncio.create_task(supervisor.update_async(load, new, key="weights"))
+                update = asyncio.create_task(supervisor.update_async(swap, new, prepare=push, key="weights"))
             assert [first, *await read(tokens)] == llama[1][SHORT]
             await update
             assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
@@ -420,6 +420,51 @@ def test_pages_are_released_to_make_room_and_when_idle_or_closed(llama, prefille
     asyncio.run(main())
 
 
+def test_texts_go_on_during_a_push_and_one_that_fails_costs_no_session(llama, smol, tmp_path):
+    new, expected = write_model(tmp_path, smol, "llama", seed=1)
+    has_pushed, may_go_on = threading.Event(), threading.Event()
+
+    def slow_push(replica, checkpoint):
+        pushed = push(replica, checkpoint)
+        has_pushed.set()
+        assert may_go_on.wait(200)
+        return pushed
+
+    async def main():
+        async with running(llama[0], workers=2) as (engine, supervisor):
+            workers = workers_of(supervisor)
+            moved = (file := next(tmp_path.glob("*.safetensors"))).rename(tmp_path / "moved")
+            with pytest.raises((OSError, ValueError)):
+                await supervisor.update_async(swap, new, prepare=push, key="weights")
+            moved.rename(file)
+            update = asyncio.create_task(supervisor.update_async(swap, new, prepare=slow_push, key="weights"))
+            await until(has_pushed.is_set)
+            assert await collect(engine, *TEXTS[SHORT]) == llama[1][SHORT]
+            may_go_on.set()
+            await update
+            assert await collect(engine, *TEXTS[SHORT]) == expected[SHORT]
+            assert workers_of(supervisor) is workers
+
+    asyncio.run(main())
+
+
+def test_a_text_goes_on_on_a_shadow_that_has_the_latest_weights(llama, smol, tmp_path):
+    new, expected = write_model(tmp_path, smol, "llama", seed=1)
+
+    async def main():
+        async with running(llama[0], workers=2, hosts="1", shadow=True) as (engine, supervisor):
+            await until(lambda: supervisor._roster.standbys)
+            await supervisor.update_async(swap, new, prepare=push, key="weights")
+            shadow, session = supervisor._roster.standbys[0].value, workers_of(supervisor).session
+            with held(session, session):
+                first = await anext(tokens := engine.generate(*TEXTS[SHORT], Sampling()))
+                os.kill(session.members[1].pid, signal.SIGKILL)
+                assert [first, *await read(tokens)] == expected[SHORT]
+            assert workers_of(supervisor) is shadow.workers
+
+    asyncio.run(main())
+
+
 def test_no_page_is_used_with_other_weights(llama, smol, tmp_path, prefilled):
     new, expected = write_model(tmp_path, smol, "llama", seed=1)
 
@@ -427,7 +472,7 @@ def test_no_page_is_used_with_other_weights(llama, smol, tmp_path, prefilled):
         async with running(llama[0], workers=1) as (engine, supervisor):
             assert await collect(engine, *TEXTS[LONG]) == llama[1][LONG]
             await until_saved(engine, 512)
-            await supervisor.update_async(load, new, key="weights")
+            await supervisor.update_async(swap, new, prepare=push, key="weights")
             assert await collect(engine, *TEXTS[LONG]) == expected[LONG]
             await until_saved(engine, 1024)
             engine.saved.release_all_but(new.version)
@@ -474,7 +519,7 @@ def test_a_fault_after_the_weights_were_overwritten_names_the_operators_remedy(l
             replica.workers.session.call(os._exit, 1).get()
         with pytest.raises(oarlock.Refused, match="send SIGHUP"), supervisor.use():
             pass
-        supervisor.update(load, new := checkpoint.with_new_weights(), key="weights")
+        supervisor.update(swap, new := checkpoint.with_new_weights(), prepare=push, key="weights")
         with supervisor.use() as replica:
             assert replica.workers.checkpoint is new
 
@@ -487,7 +532,7 @@ def test_a_text_stays_on_a_retired_replica_while_no_other_has_its_weights(llama,
         updated.append(replica)
         if len(updated) == 2 and may_fail.wait(200):
             raise ValueError("planted")
-        load(replica, new)
+        swap(replica, push(replica, new))
 
     async def main():
         async with running(llama[0], workers=1, replicas=2) as (engine, supervisor):

@@ -156,6 +156,25 @@ def test_32_streams_outlive_a_worker_and_repeat_or_drop_nothing(server, expected
     server.pids = server.read_pids()
 
 
+def test_bad_requests_and_clients_that_leave_fail_no_other_and_end_no_generation(server, expected):
+    def request(number):
+        prompt = PROMPTS[number % len(PROMPTS)]
+        if number % 32 == 7:
+            with pytest.raises(openai.BadRequestError):
+                server.ask(prompt, max_tokens=CACHE_TOKENS)
+        elif number % 4 == 1:
+            with server.ask(prompt, stream=True) as chunks:
+                next(chunks)
+        else:
+            assert summary(server.ask(prompt)) == expected[prompt]
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(request, range(32)))
+    server.await_open_requests(0)
+    assert server.text() == expected[ESSAY][0]
+    assert all(os.path.exists(f"/proc/{pid}") for pid in server.pids)
+
+
 def test_an_answer_ends_before_a_stop_string_that_spans_tokens(server, expected):
     text = expected[ESSAY][0]
     stop = text[text.index(" ", 12) - 2 :][:5]

@@ -103,6 +103,43 @@ def test_requests_go_on_unchanged_on_the_standby(server, expected, fault, rank):
     await_exit(server, serving)
 
 
+def test_bad_requests_and_clients_that_leave_fail_no_other_and_end_no_generation(server, expected):
+    def request(number):
+        index = number % len(REQUESTS)
+        if number % 32 == 7:
+            with pytest.raises(openai.APIError):
+                server.tokens(count=COUNT, **bad[number // 32])
+        elif number % 5 == 1:
+            with contextlib.closing(server.stream(count=COUNT, **REQUESTS[index])) as tokens:
+                assert next(tokens) == expected[index][0]
+        else:
+            assert server.tokens(count=12, **REQUESTS[index]) == expected[index][:12]
+
+    bad = [
+        {"prompt": "long " * 2000},
+        {"prompt": [10**6]},
+        {"prompt": "A list:", "structured_outputs": {"regex": "("}},
+        {"prompt": "Hello", "logit_bias": {"1000000": 1}},
+    ]
+    before = server.sessions(2)
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(request, range(32 * len(bad))))
+    assert server.sessions(2) == before
+
+
+def test_requests_go_on_unchanged_on_a_shadow_again_and_again_in_a_full_fleet(expected):
+    env = {"OARLOCK_HOSTS": hosts(1), "OARLOCK_VLLM_SHADOW": "1"}
+    with Server(GPT2, 2, *FLAGS, OMP_NUM_THREADS="1", **env) as server:
+        server.ready()
+        for rank in 0, 1:
+            serving, shadow = server.sessions(2)
+            with requests_under_way(server) as texts:
+                os.kill(serving[rank], signal.SIGKILL)
+            assert texts == expected
+            await_exit(server, serving)
+            assert server.sessions(2)[0] == shadow
+
+
 def test_an_idle_server_recovers_and_forgets_its_cached_prefixes(server, expected):
     def prompt_logprobs():
         answer = server.client.completions.create(

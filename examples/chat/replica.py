@@ -49,16 +49,24 @@ class Replica:
         self.batch = Batch(self.workers, settings.max_texts)
 
 
-def load(replica: Replica, checkpoint: Checkpoint) -> None:
-    """For `Supervisor.update`."""
-    workers, is_first = replica.workers, not replica.workers.checkpoint
+Pushed = tuple[Checkpoint, oarlock.Ref]
+
+
+def push(replica: Replica, checkpoint: Checkpoint) -> Pushed:
+    """The slow part of an update, which runs beside the texts."""
     try:
-        workers.load(checkpoint)
+        return checkpoint, replica.workers.push(checkpoint)
     except (OSError, ValueError) as error:
         if "replace()" not in str(error):
             raise
         # No host keeps the pinned weights, and their files have changed. An operator cannot call `replace`.
         raise oarlock.Refused(f"{checkpoint.name} has changed: send SIGHUP to serve what it has") from error
+
+
+def swap(replica: Replica, pushed: Pushed) -> None:
+    """The part that runs between texts."""
+    workers, is_first = replica.workers, not replica.workers.checkpoint
+    workers.swap(*pushed)
     if is_first:
         log.info("Worker processes: %s", " ".join(str(member.pid) for member in workers.session.members))
 
@@ -93,7 +101,7 @@ def supervise(checkpoint: Checkpoint, settings: Settings) -> Iterator[oarlock.Su
             env={"OMP_NUM_THREADS": str(settings.threads)},
         ) as supervisor,
     ):
-        supervisor.update(load, checkpoint, key="weights")
+        supervisor.update(swap, checkpoint, prepare=push, key="weights")
         has_started, overdue = True, time.monotonic() + OTHER_REPLICAS_S
         while supervisor.serving < settings.replicas and time.monotonic() < overdue:
             if has_failed.wait(0.05):

@@ -25,7 +25,7 @@ from .batch import Full, Unavailable
 from .checkpoint import Checkpoint
 from .engine import Engine
 from .metrics import Metrics, Record
-from .replica import Replica, Settings, load, log
+from .replica import Replica, Settings, log, push, swap
 from .saved_pages import SavedPages
 from .text import Codec, Decoder
 
@@ -182,7 +182,7 @@ async def _update_on_hangup(
         asked.clear()
         try:
             new = await asyncio.to_thread(checkpoint.with_new_weights)
-            await supervisor.update_async(load, new, key="weights")
+            await supervisor.update_async(swap, new, prepare=push, key="weights")
         except Exception as error:  # Whatever went wrong, the next signal must work.
             log.error("The weights were not updated: %s", error)
         else:

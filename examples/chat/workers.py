@@ -36,7 +36,7 @@ class Result(NamedTuple):
 
 
 class Workers:
-    """Has no model until `load`."""
+    """Has no model until `swap`."""
 
     def __init__(self, session: oarlock.Session, backend: str, pages: int) -> None:
         self.session, self.pages = session, pages
@@ -52,11 +52,14 @@ class Workers:
             self._groups = {stream: session.call(dist.new_group) for stream in streams}
         session.sync()
 
-    def load(self, checkpoint: Checkpoint) -> None:
-        """Blocks until every worker has these weights, and an empty cache."""
+    def push(self, checkpoint: Checkpoint) -> oarlock.Ref:
+        """Blocks until every worker has these weights. Steps go on meanwhile, with the old ones."""
+        return self.session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
+
+    def swap(self, checkpoint: Checkpoint, weights: oarlock.Ref) -> None:
+        """Blocks until every worker uses these weights, and has an empty cache."""
         session = self.session
         with session.busy(LOAD_TIMEOUT_S):
-            weights = session.load_checkpoint(checkpoint.folder, checkpoint.rule, dtype="float32", keep=True)
             self._shard = session.call(Shard, checkpoint.shape, weights, self.pages)
             # A stream's first step is slow. It should not be a user's, least of all on a standby.
             for stream, group in self._groups.items():

@@ -108,6 +108,27 @@ def test_a_client_that_leaves_frees_its_cache_and_its_place(served):
     assert served.post(prompt=PROMPT).read().decode() == continuation(PROMPT)
 
 
+def test_bad_requests_and_clients_that_leave_fail_no_other_and_end_no_generation(served):
+    def request(number):
+        query = {"prompt": PROMPT, "tokens": 48 if number % 32 == 7 else NEW_TOKENS}
+        while (response := served.post(**query)).status == 503:  # One that has left may still have its place.
+            response.client.close()
+        with closing(response.client):
+            if number % 32 == 7:
+                assert response.status == 400
+            elif number % 4 == 1:
+                assert response.read(1)
+            else:
+                assert response.read().decode() == expected
+
+    first, expected = served.session, continuation(PROMPT)
+    served.flowing.set()
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(request, range(64)))
+    until(lambda: served.caches() == {0})
+    assert served.session is first
+
+
 def test_a_client_that_leaves_just_as_its_body_arrives_still_cancels_its_handler():
     async def leave_after(turns):
         reading = asyncio.create_task(hosting.read_body(SimpleNamespace(read=lambda: asyncio.sleep(0, b""))))
