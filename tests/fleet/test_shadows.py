@@ -214,6 +214,28 @@ def test_too_little_memory_refuses_a_shadow_and_a_replacement_and_the_replica_se
         assert serving(supervisor) is model and model.answer() == 0
 
 
+@pytest.mark.parametrize("keep", [False, True])
+def test_too_little_memory_refuses_an_update_and_the_replica_serves_on(tmp_path, keep):
+    def update():
+        supervisor.update(
+            lambda model, _: model.load(1),
+            prepare=lambda model: model.session.put(np.arange(8 << 20), keep=keep),
+        )
+
+    with (
+        agent_with_memory(tmp_path, 2) as (hosts, set_available),
+        oarlock.Supervisor(Model, 2, hosts=hosts) as supervisor,
+    ):
+        model = serving(supervisor)
+        set_available(16)
+        with traffic(supervisor), pytest.raises(oarlock.ResourceExhausted, match="memory"):
+            update()
+        assert serving(supervisor) is model and ask(supervisor) == 0
+        set_available(1 << 20)
+        update()
+        assert serving(supervisor) is model and ask(supervisor) == 1
+
+
 def test_available_memory_is_the_least_that_the_machine_and_each_group_have_left(tmp_path, monkeypatch):
     files = {
         "proc/meminfo": "MemTotal: 9000 kB\nMemAvailable: 8000 kB\n",
