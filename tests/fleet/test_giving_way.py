@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -129,6 +130,20 @@ def test_a_stop_from_somebody_else_is_not_undone(pair):
                     os.kill(pid, signal.SIGSTOP)
                     break
     assert all(time.sleep(0.01) or is_held(pid) for _ in range(50))
+    os.kill(pid, signal.SIGKILL)
+
+
+def test_a_process_that_is_stopped_already_gets_no_second_stop(pair):
+    _, model, shadow = pair
+    pid = start(shadow, busy_program)
+    with stepping(model):
+        until(lambda: is_ever_held(pid), 60)
+    until(lambda: not is_ever_held(pid), 60)
+    with paused(pid):
+        until(lambda: is_held(pid))
+        with stepping(model):
+            time.sleep(0.2)
+            assert f"ShdPnd:\t{0:016}" in Path(f"/proc/{pid}/status").read_text()
     os.kill(pid, signal.SIGKILL)
 
 

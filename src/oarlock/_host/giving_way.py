@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from oarlock._health.status_table import AWAKE_NS, ENDED, IN_COLLECTIVE, PID, STREAMS, StatusTable
+from oarlock._host.processes import is_stopped
 from oarlock._io.loop import Loop
 from oarlock._os.marks import cpu_ns
 from oarlock._protocol.timing import KILL_AFTER_S, PING_S, now_s
@@ -91,8 +92,9 @@ class GivingWay:
     def _hold(self) -> None:
         for pid in self._busy_until:
             with contextlib.suppress(OSError):
-                self._held.append(pid)
-                os.kill(pid, signal.SIGSTOP)
+                if not is_stopped(pid):
+                    os.kill(pid, signal.SIGSTOP)
+                    self._held.append(pid)
 
     def _look(self) -> None:
         if not (replica := self._replica):
