@@ -160,6 +160,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Wide sessions in a full fleet](wide-sessions-in-a-full-fleet.md) | Hosts are launched eight at a time, `status` uses every core, and a busy controller no longer takes the fleet for full. |
 | [Make before break](standby.md) | The supervisor prepares the next session before it gives up the last. |
 | [A shadow shares its replica's slots](shadows.md) | Failover with no spare hardware, and how a second session keeps off the first one's cores and memory. |
+| [Holding a shadow during its replica's steps](holding-a-shadow.md) | A stop signal does better than a low priority, and needs no privileges. |
 | [Replicas are set up side by side](side-by-side-set-ups.md) | Only the search for slots takes turns. |
 | [A failover brought back the old weights](a-failover-brought-back-old-weights.md) | Why `Supervisor.update` applies a swap to every session, now and later. |
 | [Later sessions repeat every update](later-sessions-repeat-every-update.md) | A key says which one an update replaces. `exclusive` is refused where nothing would repeat it. |

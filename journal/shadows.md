@@ -30,6 +30,8 @@ that host get slots elsewhere.
 
 ## Cores
 
+[Holding a shadow](holding-a-shadow.md) has since replaced this design.
+
 `oarlock bench recovery --case shadow --computes` kills a worker under the serving load. The next shadow's warm-up then keeps all of its 16 workers busy for 3 s.
 These are three runs each, on two hosts of 8 cores with TLS. The quiet p99 was 40 to 65 ms.
 
