@@ -284,6 +284,29 @@ def test_a_session_that_comes_later_need_not_wait_for_the_firsts_senders(fleet, 
     assert total(sent()) < 48
 
 
+def test_a_replica_that_waits_for_a_plan_has_it_hashed_ahead(fleet, file, monkeypatch):
+    def set_up(session):
+        session.call(lack_the_folder).get()
+        return session.call(digest, session.load_checkpoint(file)).get()
+
+    def start_once_hashed(exchange, request, batches=None):
+        if batches:
+            until(lambda: exchange._generation.check() or hashed == {*range(13)}, 60)
+        start(exchange, request, batches)
+
+    def learn_and_note(digests, index, pieces):
+        hashed.add(index)
+        return learn(digests, index, pieces)
+
+    start, learn, hashed = Exchange.start, shard_names.learn_digest, set()
+    monkeypatch.setattr(Exchange, "start", start_once_hashed)
+    monkeypatch.setattr(shard_names, "learn_digest", learn_and_note)
+    with oarlock.Supervisor(set_up, 1, hosts=fleet.hosts, replicas=2) as supervisor:
+        with supervisor.use() as got:
+            assert got == digest({"w": WEIGHTS})
+        until(lambda: supervisor.serving == 2, 60)
+
+
 def test_two_readings_of_a_chunk_must_agree():
     digests = [b""]
     assert shard_names.learn_digest(digests, 0, [b"a", b"b"]) == shard_names.learn_digest(digests, 0, [b"ab"])

@@ -126,7 +126,7 @@ class FirstLoad:
         """Also judges the files. Sends go on until both are done."""
 
         def hash_if_needed(job: Job) -> None:
-            while unsent and all(member.pushes == 1 for member in self._members):
+            while unsent and not self._is_awaited():
                 time.sleep(SLICE_S)
                 self._courier.jobs.check()
             if unsent or not is_hashed():
@@ -147,6 +147,9 @@ class FirstLoad:
             self._courier.jobs.run(sending, _counted(hashing, unfinished), checking)
         else:
             self._courier.jobs.run(_counted(hashing, unfinished), checking, sending)
+
+    def _is_awaited(self) -> bool:
+        return next(iter(self._shares.values())).is_awaited() or any(m.pushes > 1 for m in self._members)
 
     def _is_for_one_host(self, value: Value) -> bool:
         return len({self._means.generation.spec.node_of(rank).address for rank in value.ranks}) == 1

@@ -50,6 +50,8 @@ class CheckpointShare(Serialized):
         self.digests, self.name, self._whole = list[bytes](), "", b""
         self.on_named: Callable[[], None] | None = None
         """It may raise."""
+        self.is_awaited: Callable[[], bool] = bool
+        """Whether other sessions are waiting for its name."""
         if self.links:
             self.slices = {
                 name: replace(part, encoded_path=os.fsencode(links.get(part.path, part.path)))
@@ -62,7 +64,7 @@ class CheckpointShare(Serialized):
             raise ValueError("a checkpoint changed while it was being read")
         self._require_sound()
         self.digests, self.name = digests, name_of(digests)
-        on_named, self.on_named = self.on_named, None
+        on_named, self.on_named, self.is_awaited = self.on_named, None, bool
         if on_named:
             on_named()
 
