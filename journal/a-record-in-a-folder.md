@@ -27,6 +27,8 @@ One file, replaced by `rename` after `fsync`: a line with the format and a check
 - **Each name has its own folder inside the given one.** That can be made private without changing a folder that the user has other uses for.
 - **A record that goes while it is served is not written again.** With several programs, this one's copy may not be the latest.
 
+For 1,000 tensors on 64 ranks a pin has 326 kB, and takes 0.13 s to encode. Decoding it took 2.4 and 2.8 s on a busy machine, nearly all in making each rank's share again, as a first load must too. Making a share only once its bytes are wanted would save that, and is not built.
+
 ## What agents keep
 
 | | Chosen | Rejected |
@@ -34,6 +36,8 @@ One file, replaced by `rename` after `fsync`: a line with the format and a check
 | Slots | A reservation is marked once its session has started. If it ends with slots, they are kept for the name, outside the waiting line. | Using them up at a `Take`: a search that fails gives its slots back, and the rival would get them. |
 | Shards | A note of all the record's shards, which stays until the next | Keeping a lost connection's pins: nobody would know which to drop, and a clean restart would lose them. |
 | Saved values | A claim that is named for the update, and that no death ends | A claim for each program, which its successor would have to find and end |
+
+At first only a kill or silence kept the slots. But most programs die of an exception, which closes their supervisor in good order, and so gave the slots to the rival. Such a close now tells agents that the program has failed.
 
 The program also lists where its sessions are. Its successor asks those hosts first, with the same layout, so it finds the slots and the shards in a fleet of any size.
 

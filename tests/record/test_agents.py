@@ -65,6 +65,20 @@ def test_the_next_program_gets_the_slots_and_the_shards_though_another_waits(tmp
         assert record_on(fleet.hosts)["kept_slots"] == 0
 
 
+def test_a_program_that_ends_by_an_error_leaves_its_slots_to_its_name(tmp_path):
+    with oarlock.local_fleet(1, 2) as fleet:
+        options = {"hosts": fleet.hosts, "replicas": 2}
+        with pytest.raises(KeyError), supervisor_for(tmp_path, **options) as first:
+            assert answers(first, 2) == {0}
+            raise KeyError
+        until(lambda: not any(leased(fleet.hosts)), 60)
+        with pytest.raises(oarlock.FleetFull, match="set aside"):
+            oarlock.Session(1, hosts=fleet.hosts, placement_timeout_s=0.1)
+        with supervisor_for(tmp_path, **options) as second:
+            assert answers(second, 2) == {0}
+        assert status_of(fleet.hosts[0]).free == 2
+
+
 def test_recorded_shards_are_not_evicted_until_they_are_released(tmp_path, monkeypatch):
     def crowd():
         with oarlock.Session(1, hosts=fleet.hosts, name="chat") as session:

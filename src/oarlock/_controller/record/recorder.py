@@ -118,6 +118,12 @@ class Recorder:
     def wake(self) -> None:
         self._news.put(None)
 
+    def note_failure(self) -> None:
+        """Never blocks. An error is ending the program, which will most likely be started again."""
+        for replica in (*self._roster.standbys, *self._roster.serving):
+            for each in [*replica.session._placement.reservations]:
+                each.ask(Outlast(self._programs.id, has_failed=True))
+
     def close(self) -> None:
         """Never blocks. Call it once no session is handed out."""
         self.wake()

@@ -399,6 +399,8 @@ class Supervisor(Generic[_T]):
             start_thread("oarlock-close", self.close, daemon=False)
             return
         try:
+            if self._recorder and isinstance(error, Exception):
+                self._recorder.note_failure()
             self._stop_scheduler()
         except BaseException as interrupt:  # Such as Ctrl-C.
             self._stop_scheduler()
