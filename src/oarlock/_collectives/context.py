@@ -17,7 +17,7 @@ from oarlock._collectives.group import Group
 from oarlock._collectives.links import Links
 from oarlock._collectives.node_memory import NodeMemory
 from oarlock._collectives.nonblocking import CollectiveQueue
-from oarlock._collectives.p2p import PointToPoint
+from oarlock._collectives.p2p_failures import RevocablePointToPoint
 from oarlock._collectives.permits import is_inherited
 from oarlock._collectives.uniform import Plans
 from oarlock._health.stream_health import StreamHealth
@@ -31,7 +31,7 @@ class Context:
     def __init__(self, health: StreamHealth, store: Store, links: Links, memory: NodeMemory) -> None:
         self.health, self.store = health, store
         self.resources = Resources(health, links, memory)
-        self.p2p, self.queue = PointToPoint(health, links), CollectiveQueue(health)
+        self.p2p, self.queue = RevocablePointToPoint(health, links), CollectiveQueue(health)
         self._plans, self._making = Plans(), threading.Lock()
         everybody = tuple(range(health.size))
         self.communicator = Communicator(self.resources, everybody)
