@@ -11,7 +11,7 @@ from oarlock._collectives.buffers import is_like_new
 from oarlock._collectives.context import current as current
 from oarlock._collectives.context import current_health, this_worker
 from oarlock._collectives.group import Group
-from oarlock._collectives.handles import communicating, handle_for, repeated_natively
+from oarlock._collectives.handles import communicating, communicating_allreduce, handle_for
 from oarlock._collectives.matching import OWN_SCOPE
 from oarlock._compat.signals import saving_signals
 from oarlock._native import recv_array, send_array, send_at
@@ -38,8 +38,7 @@ def busy(timeout_s: float) -> AbstractContextManager[None]:
     return current_health().busy(timeout_s)
 
 
-@communicating
-@repeated_natively
+@communicating_allreduce
 def allreduce(x: Any, op: str = "sum", *, out: Any = None) -> Any:
     """Combines every worker's `x`, and gives each the same bits. Blocks until all have called it.
 

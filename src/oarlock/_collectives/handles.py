@@ -15,7 +15,7 @@ from oarlock._collectives.held_signals import holding_signals
 from oarlock._collectives.permits import call_as_guest
 from oarlock._compat.torch_autograd import context_of_backward
 from oarlock._health.status_table import RUNS_ALONE
-from oarlock._native import allreduce_or, current_permit
+from oarlock._native import current_permit, repeat_allreduce
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -31,9 +31,9 @@ def communicating_for_torch(operation: Callable[_P, _T]) -> Callable[_P, _T]:
     return holding_signals(operation, _as_guest, _end_unless_a_script)
 
 
-def repeated_natively(allreduce: Callable[_P, _T]) -> Callable[_P, _T]:
-    """A sum like an earlier one skips its frames, which a worker that shares its core runs cold."""
-    return functools.wraps(allreduce)(functools.partial(allreduce_or, allreduce))
+def communicating_allreduce(operation: Callable[_P, _T]) -> Callable[_P, _T]:
+    """A sum like an earlier one skips `operation`'s frames, which a worker that shares its core runs cold."""
+    return holding_signals(operation, _as_guest, _end_if_interrupted, repeat_allreduce)
 
 
 def _as_guest(operation: Callable[..., _T], args: Any, named: Any) -> _T:

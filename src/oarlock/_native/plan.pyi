@@ -93,8 +93,8 @@ class Runner:
 worlds_by_stream: dict[object, Runner]
 """By the health of a stream, the runner of its group of all workers."""
 
-def allreduce_or(general: Callable[..., Any], /, *args: Any, **named: Any) -> Any:
-    """`repeat` on the caller's stream, with the arguments of `allreduce`. Failing that, calls `general`."""
+def repeat_allreduce(args: tuple[Any, ...], named: dict[str, Any], /) -> Any:
+    """`repeat` on the caller's stream, with the arguments of `allreduce`. It declines a guest's call."""
 
 def set_up_repeats(sample: object, saving_signals: set[int], /) -> bool:
     """Returns whether that array is laid out as NumPy 2's are. Until one is, `repeat` always declines.

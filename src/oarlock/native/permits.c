@@ -85,11 +85,13 @@ static PyObject *py_begin_command(PyObject *module, ARGUMENTS) {
 
 static PyObject *py_expire_permit(PyObject *module, ARGUMENTS) { return PyBool_FromLong(expire_permit()); }
 
-static PyObject *py_is_in_command(PyObject *module, ARGUMENTS) {
+bool is_in_command(void) {
     Permit *permit = callers_permit();
-    return PyBool_FromLong(is_one_command ||
-                           (permit && !permit->has_expired && permit->thread == PyThread_get_thread_ident()));
+    return is_one_command ||
+           (permit && !permit->has_expired && permit->thread == PyThread_get_thread_ident());
 }
+
+static PyObject *py_is_in_command(PyObject *module, ARGUMENTS) { return PyBool_FromLong(is_in_command()); }
 
 static PyObject *py_permit_all_threads(PyObject *module, ARGUMENTS) {
     is_one_command = true;

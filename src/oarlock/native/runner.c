@@ -229,20 +229,18 @@ static PyObject *py_forget_reductions(Runner *self, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
-static PyObject *py_allreduce_or(PyObject *module, ARGUMENTS, PyObject *keywords) {
-    REQUIRE(arg_count);
-    PyObject *health = callers_health(), *op = arg_count == 3 ? args[2] : names[SUM], *out = Py_None;
+static PyObject *py_repeat_allreduce(PyObject *module, ARGUMENTS) {
+    REQUIRE(arg_count == 2 && PyTuple_Check(args[0]) && PyDict_Check(args[1]));
+    PyObject *health = is_in_command() ? callers_health() : NULL, **given = &PyTuple_GET_ITEM(args[0], 0);
     Owned *world = health ? Py_XNewRef(PyDict_GetItem(worlds, health)) : NULL;
-    bool is_usual = world && PyObject_TypeCheck(world, &RunnerType) && (arg_count == 2 || arg_count == 3);
-    for (Py_ssize_t i = 0; keywords && i < PyTuple_GET_SIZE(keywords); i++) {
-        PyObject *keyword = PyTuple_GET_ITEM(keywords, i);
-        if (keyword == names[OUT]) out = args[arg_count + i];
-        else if (keyword == names[OP_NAME] && arg_count == 2) op = args[arg_count + i];
-        else is_usual = false;
-    }
-    PyObject *result = is_usual ? repeat((Runner *)world, names[ALLREDUCE], op, args[1], out) : NULL;
-    if (result || PyErr_Occurred()) return result;
-    return PyObject_Vectorcall(args[0], args + 1, arg_count - 1, keywords);
+    Py_ssize_t count = PyTuple_GET_SIZE(args[0]), at = 0;
+    if (!world || !PyObject_TypeCheck(world, &RunnerType) || count < 1 || count > 2) Py_RETURN_NONE;
+    PyObject *op = count == 2 ? given[1] : names[SUM], *out = Py_None, *keyword, *value;
+    while (PyDict_Next(args[1], &at, &keyword, &value))
+        if (keyword == names[OUT]) out = value;
+        else if (keyword == names[OP_NAME] && count == 1) op = value;
+        else Py_RETURN_NONE;
+    return py_repeat((Runner *)world, (PyObject *[]){names[ALLREDUCE], op, given[0], out}, 4);
 }
 
 static PyObject *py_set_up_repeats(PyObject *module, ARGUMENTS) {
@@ -259,10 +257,7 @@ static PyObject *py_set_up_repeats(PyObject *module, ARGUMENTS) {
 
 static PyMethodDef methods[] = {
     EXPORT(run), EXPORT(run_at), EXPORT(repeat), EXPORT(forget_reductions), {NULL}};
-static PyMethodDef functions[] = {
-    {"allreduce_or", (PyCFunction)py_allreduce_or, METH_FASTCALL | METH_KEYWORDS},
-    EXPORT(set_up_repeats),
-    {NULL}};
+static PyMethodDef functions[] = {EXPORT(repeat_allreduce), EXPORT(set_up_repeats), {NULL}};
 static PyMemberDef members[] = {{"running", T_OBJECT_EX, offsetof(Runner, running), READONLY},
                                 {"reductions", T_OBJECT_EX, offsetof(Runner, reductions), READONLY},
                                 {"compared", T_LONGLONG, offsetof(Runner, compared)},
