@@ -70,3 +70,13 @@ def test_a_host_whose_sum_has_no_senders_is_a_mismatch():
         session.call(with_a_core_each).get()
         with rig.raises_within(rig.PROMISE_S, oarlock.CollectiveMismatch):
             session.call(lambda: total(2000 if oarlock.rank() < 2 else 16)).gather()
+
+
+def test_a_worker_sends_to_one_peer_whatever_the_size():
+    def peers():
+        assert all(total(items) for items in (600, 2100, 4200))
+        return int(np.count_nonzero(np.reshape(current().resources.links.totals, (-1, 2)).any(1)))
+
+    with rig.open_session(8, (4, 4)) as session:
+        session.call(with_a_core_each).get()
+        assert session.call(peers).gather() == [1] * 8

@@ -161,22 +161,21 @@ class _Allreduce:
         )
 
     def _with_senders(self, inputs: list[Region], outputs: list[Region], slot: int) -> list[list[Step]]:
-        """Two leaders reduce each stripe on their host. One sends it, while the other reads the rest."""
-        planner, rank, count = self._planner, self._planner.topology.rank, len(inputs)
+        """Two leaders reduce each stripe on their host. One sends it, while the other reads the rest.
+
+        Senders are in the second half, whatever the size, so that sums of all sizes need few more links.
+        """
+        planner, rank, half = self._planner, self._planner.topology.rank, min(map(len, self._hosts)) // 2
         partials, start, finish = list[Region](), list[Step](), list[Step]()
-        if self._index < 2 * count:
-            sends, stripe = divmod(self._index, count)
-            data = planner.scratch(
-                ("partial", slot), inputs[stripe].size // self._in_bytes * self._link_bytes
-            )
-            partials.append(data)
-            peers = [rank if rank in host else host[stripe + count * (not sends)] for host in self._hosts]
+        sends, stripe = divmod(self._index, half)
+        if sends < 2 and stripe < len(inputs):
+            size_bytes = inputs[stripe].size // self._in_bytes * self._link_bytes
+            partials.append(data := planner.scratch(("partial", slot), size_bytes))
+            peers = [rank if rank in host else host[stripe + half * (not sends)] for host in self._hosts]
             parts = [(peer, data) for peer in peers if (peer != rank) == sends]
-            results = [] if sends else [outputs[stripe]]
-            start, finish = reduce_at_owners(
-                planner, peers, self._link_kernel, parts, results, slot, self._packed
-            )
-        owned = list(zip(self._leaders, 2 * inputs, strict=False))
+            results, kernel = [] if sends else [outputs[stripe]], self._link_kernel
+            start, finish = reduce_at_owners(planner, peers, kernel, parts, results, slot, self._packed)
+        owned = [(self._leaders[first + i], part) for first in (0, half) for i, part in enumerate(inputs)]
         before = reduce_on_host(planner, self._kernel | WIDE_OUT, owned, partials, "host")
         return [before + start, finish, share_on_host(planner, outputs)]
 
