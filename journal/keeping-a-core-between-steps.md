@@ -61,3 +61,23 @@ A stream's thread *lingers* for 50 ms after its last collective, so an idle sess
 
 After either of the last two it rests for a second, and four times as long each time that it happens again, up to 17 minutes. So sessions that fill a host between them wait much as they did before.
 We weighed telling the agent which time was only spinning, but agents divide by what all of them can read in `/proc`.
+
+## Spinning only when a step is due
+
+Lingering takes 16 cores where sleeping takes 6, so we tried a middle way: sleep until 2 ms before the shortest of the last eight periods is over, and spin throughout if any step closely followed the one before.
+These are turns of 40 steps on a Zen 3, with 16 workers on 2 hosts of 8 cores. Cells are the median change in a step's wait against sleeping; the same for steps of 128 KiB or more; the p99 in ms; and cores.
+
+| | Sleeping | Lingering | Only when due |
+|---|---|---|---|
+| Alone, 480 steps | 32; 6.1 | −12%; −16%; 27; 16.3 | −8%; −11%; 29; 6.6 |
+| Four busy loops on one host, 200 steps | 51; 6.5 | −7%; −9%; 41; 10.8 | −4%; 0%; 50; 8.0 |
+| One loop, 195 steps in turns of 15 | 38; 6.3 | −2%; 35; 14.8 | −1%; 36; 11.1 |
+| Two sessions on those cores, one run each | 27, 28; 2.8 | 26, 29; 2.8 | 25, 28; 2.8 |
+| A quota of 18 cores, under steal, 120 steps | 43; 7.4 | −18%; −21%; 96; 16.1 | −7%; −5%; 37; 13.0 |
+
+That quota never throttled. A run with a quota of 10, where nobody lingers, was lost to steal: all three had p99s of over 3 s.
+
+**Lingering stays the default.** The slowest steps are the number that we want, and it gains most on those. It was no worse than sleeping beside loops or another session, though it had the worst p99 in the one run under steal.
+The middle way also helps only steps that come by a clock, and a model's usually follow each other at once. [spinning-when-due.patch](spinning-when-due.patch) has it, for a fleet that pays for CPU time and has such steps.
+
+Giving way at once, by spinning at idle priority, was not built: without a privilege, a thread cannot raise its priority again.
