@@ -10,11 +10,11 @@ Figures are from quiet Zen 3 virtual machines, with hosts in network namespaces,
 
 ## What the waiting is
 
-Every rank read a clock after each part of each sum. At 240 KiB a sum took 276 µs. The mean rank worked for 204 of them, but the slowest worked for 265, and it was the same rank for a whole turn.
+Every rank read a clock after each part of each sum. At 240 KiB a sum took 276 µs. The mean rank worked for 204 of them, but the slowest worked for 265, and it was mostly the same rank for a whole turn.
 Every part is slower there. One core by itself encrypted at 2.0 GB/s and then at 4.1, so we take the cause to be the other hyperthread of its physical core, which the guest cannot see.
 
 In the quickest tenth of 375 such steps of `serve`, ranks worked 152 to 254 µs a sum. No two shared a core, none moved, and all 16 together were switched out 9 times a step.
-Slower steps had slower cores, and stolen time. Without the 20,000 small commands a second, a step was no quicker.
+Slower steps had slower cores, and stalls: that run lost some time to the hypervisor. Without the 20,000 small commands a second, a step was no quicker.
 
 So only less work shortens a sum, and on a shared physical core, work is instructions as much as bytes.
 
@@ -36,7 +36,7 @@ The change in a sum, in percent, each by itself.
 With 64 workers on 8 hosts of 4 cores, all of them gave −12, −12 and −5% at 8, 64 and 240 KiB.
 
 - **One native call.** Our four Python frames took 1.5 µs when hot, which is why we had dismissed this. In a sum they run cold, and on a shared core each worker runs them in turn. C now reads the two arrays' fields itself, and remembers the last plan.
-  Passing it the arguments as they came gained about 2% more, on a Zen 4 with four workers to a core. With no frame at all it would be another 4%, but [a signal finds a call by that frame](a-signal-inside-a-collective.md).
+  On a Zen 4 with four workers to a core, a plain signature was still 6% quicker at 8 KiB, and 4% once C took the arguments as they came. No frame at all gains 1% more, but [a signal finds a call by that frame](a-signal-inside-a-collective.md).
 - **Idle leaders send.** A frame is at the other host long before `send` returns, since the same call handles its acknowledgement. So where half of the leaders would be idle, two fold each stripe: one sends it, and the other reads.
   That takes up to 8 more connections for each pair of hosts. On a Zen 4, sums of up to 512 bytes lost 7 to 19%, probably because their acknowledgements no longer ride on an answer, so stripes under 2 KiB go as before.
   With packets of 9,000 bytes it was −12 to +8%. A network card was not timed, and links with a round trip of 128 µs or more do not use it.
@@ -62,14 +62,14 @@ We did not drop the frames' checksums under TLS, which would save 3 µs in 260. 
 
 ## What is left
 
-`benchmarks/roofline/two_hosts.c` does the same sum in bare C, with no Python, checksum, cipher or packing. These are µs, from one machine within a minute.
+`benchmarks/roofline/two_hosts.c` does the same sum in bare C, with no Python, checksum, cipher or packing. These are µs, from one machine within two minutes.
 
 | KiB | 8 | 64 | 240 |
 |---|---|---|---|
 | 2 × 8 cores: bare C | 32 | 73 | 173 |
-| … ours, in two runs | 46, 48 | 100, 120 | 232, 264 |
+| … ours, in two runs | 48, 46 | 100, 120 | 232, 264 |
 | 2 × 2 cores: bare C | 41 | 87 | 236 |
-| … ours | 89, 91 | 182, 183 | 484, 509 |
+| … ours | 89, 91 | 183, 182 | 509, 484 |
 
 The second figure of ours had the clocks on, and the first is from the table above. A leader's mean µs at 240 KiB:
 
@@ -82,7 +82,8 @@ The second figure of ours had the clocks on, and the first is from the table abo
 | Pack, check, unpack and add | 16 | 51 | Partial sums stay exact, where bare C rounds them |
 | Slower cores, and teammates' turns | 72 | 166 | |
 
-So with a core each, bare C takes 70% of our time, and the cipher and exact partial sums are nearly all of the rest. Bare C's own times would make about 210 steps a second, with no way out and back.
+So with a core each, bare C takes 70% of our time, and the cipher and exact partial sums are most of the rest. Bare C's times would make about 210 steps a second.
+With those two, and a millisecond for a step's way out and back, we estimate 140. A quarter more than Intel MPI would be about 160.
 On shared cores we take twice its time. A large sum there is the cipher, packing, and checksums over 3 MB for each core. A small one is four cold interpreters.
 
-One lever remains, and it is not ours. OpenSSL has wide AES-GCM only for AVX-512, where it is 2.7 times as quick on the same Zen 4. With 256-bit code we would expect a large sum on Zen 3 to lose 5% with a core each, and 9% on shared cores.
+One lever remains, and it is not ours. OpenSSL has wide AES-GCM only for AVX-512, where it is 2.7 times as quick on the same Zen 4. With 256-bit code we would expect a large sum on Zen 3 to be 5% quicker with a core each, and 9% on shared cores.
