@@ -98,8 +98,10 @@ static bool withdraw(Parcel *parcel, bool may_wait) {
     return is_free;
 }
 
-static void view(Parts *all, Bytes *bytes) {
-    all->count = all->size = 0, add_part(all, bytes->bytes, bytes->size);
+static void view(Parts *all, Bytes *first, Bytes *second) {
+    all->count = all->size = 0;
+    if (first->size) add_part(all, first->bytes, first->size);
+    if (second && second->size) add_part(all, second->bytes, second->size);
 }
 
 int take_parcel_back(Parcel *parcel) {
@@ -113,7 +115,7 @@ int take_parcel_back(Parcel *parcel) {
     Parts all;
     for (Outlet *each = parcel->outlets; has_rest > 0 && each < parcel->outlets + parcel->count; each++) {
         if (!parcel->begun.size) each->written = 0;
-        view(&all, &parcel->begun), add_part(&all, parcel->queued.bytes, parcel->queued.size);
+        view(&all, &parcel->begun, &parcel->queued);
         if (!queue_rest(each, &all)) has_rest = -1;
     }
     parcel->begun.size = parcel->queued.size = 0, parcel->is_stuck = false;
@@ -135,7 +137,7 @@ static void deliver(Parcel *parcel) {
     pthread_mutex_unlock(&post.lock);
     Parts all;
     bool is_whole = true;
-    view(&all, &parcel->begun);
+    view(&all, &parcel->begun, NULL);
     for (Outlet *each = parcel->outlets; each < parcel->outlets + parcel->count; each++)
         write_to(each, &all), is_whole &= each->written == all.size;
     pthread_mutex_lock(&post.lock);
