@@ -17,23 +17,12 @@ from itertools import count, repeat, starmap
 from typing import Any
 
 from oarlock._controller.commands.lines import Lines
-from oarlock._controller.commands.refs import Ref
+from oarlock._controller.commands.refs import KeptResult, Ref
 from oarlock._controller.commands.sequencer import Sequencer
 from oarlock._native import call_when_freed
 
 _drops = count()
 """One for all streams, since they share each line's heap."""
-
-
-class _Result:
-    """Keeps one on the workers. Tokens hide it from the collector, so it must not lead to the session."""
-
-    __slots__ = ("__weakref__", "key", "streams", "tokens")
-
-    def __init__(self, key: int, tokens: list[object]) -> None:
-        self.key, self.tokens = key, tokens
-        self.streams: set[int] = set()
-        """Those whose entries have used it. Once it is dropped, those that it waits for."""
 
 
 class Frees:
@@ -43,7 +32,7 @@ class Frees:
         self._sequencer, self._lines = sequencer, lines
         self._taken: deque[Any] = deque()
         """From `Sequencer.freed`. A ref that had a twin has left its result there, with the twin's token."""
-        self._unused: deque[weakref.ref[_Result]] = deque()
+        self._unused: deque[weakref.ref[KeptResult]] = deque()
         """Those whose twins have gone too."""
         self._placed: set[int] = set()
         """The keys in `Sequencer.freed` that have had their wait."""
@@ -55,7 +44,7 @@ class Frees:
         """For an entry of the stream `user`, or with None, for the one that makes the result."""
         twin: Ref | None = ref if hasattr(ref, "kept_by") else getattr(ref, "twin", None)
         if not twin:
-            twin, result = ref.make_twin(), _Result(ref.key, [])
+            twin, result = ref.make_twin(), KeptResult(ref.key, [])
             twin.kept_by, twin._release = result, call_when_freed(self._unused.append, weakref.ref(result))
             twin.original, tokens = weakref.ref(ref), self._tokens_of(ref)
             release = call_when_freed(self._sequencer.freed.append, (result, twin._release))
@@ -91,10 +80,10 @@ class Frees:
 
     def _take_first(self) -> None:
         taken, sequencer = self._taken, self._sequencer
-        if type(key := taken[0]) is tuple and type(key[0]) is _Result:
+        if type(key := taken[0]) is tuple and type(key[0]) is KeptResult:
             self._place(taken.popleft()[0])
         elif type(key) is int and key not in self._placed:
-            result = _Result(
+            result = KeptResult(
                 key, [*map(call_when_freed, [sequencer.freed.append], map(deque.popleft, [taken]))]
             )
             result.tokens.append(call_when_freed(self._placed.add, key))
@@ -105,16 +94,16 @@ class Frees:
             sequencer.due += [key]
             del taken[0]
 
-    def _users_of(self, result: _Result) -> list[Sequencer]:
+    def _users_of(self, result: KeptResult) -> list[Sequencer]:
         return [self._sequencer, *self._sequencer.shared.get(result.key, ())]
 
-    def _place(self, result: _Result) -> None:
+    def _place(self, result: KeptResult) -> None:
         lines, users = self._lines.all, {each.everyone.stream for each in self._users_of(result)}
         result.streams = {each for each in result.streams | users if lines[each].entries}
         for each in result.streams:
             heapq.heappush(lines[each].kept, (self._lines.serial, next(_drops), result))
 
-    def _offer(self, result: _Result) -> None:
+    def _offer(self, result: KeptResult) -> None:
         if result.tokens and any(self._lines.all[each].kept for each in result.streams):
             dues = [each.due for each in self._users_of(result)]
             _ = [*map(deque.append, dues, repeat([result.key, len(dues)]))]

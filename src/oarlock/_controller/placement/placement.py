@@ -11,6 +11,7 @@ import contextlib
 import contextvars
 import ipaddress
 import math
+import operator
 import secrets
 import time
 from abc import ABC, abstractmethod
@@ -41,6 +42,7 @@ from oarlock.errors import Cause, ChannelError, FleetFull, HostLost, Refused, Re
 
 _LOCAL_START_S = 60
 _RECLAIM_S = 1.0
+_is_draining = operator.attrgetter("draining")
 
 
 class Placement(ABC):
@@ -91,7 +93,7 @@ class Placement(ABC):
 
     @property
     def is_draining(self) -> bool:
-        return any(each.draining for each in self.reservations)
+        return any(map(_is_draining, self.reservations))
 
     @abstractmethod
     def _fill(self) -> None:
