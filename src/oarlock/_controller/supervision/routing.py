@@ -10,7 +10,7 @@ from __future__ import annotations
 
 import contextlib
 import itertools
-from collections.abc import Sequence
+from collections.abc import Collection
 from typing import Generic, TypeVar
 
 from xxhash import xxh3_64_intdigest
@@ -24,13 +24,13 @@ _SLACK_BLOCKS = 8
 _BUCKETS = 16381
 
 
-def fittest(replicas: Sequence[Replica[_T]]) -> list[Replica[_T]]:
+def fittest(replicas: Collection[Replica[_T]]) -> list[Replica[_T]]:
     """Those that live. One that has gone silent counts only if all have."""
     live = [each for each in replicas if not (each.session.ending or each.ejection)]
     return live if len(live) < 2 else [each for each in live if not each.session._is_suspect()] or live
 
 
-def preferred(replicas: Sequence[Replica[_T]]) -> list[Replica[_T]]:
+def preferred(replicas: Collection[Replica[_T]]) -> list[Replica[_T]]:
     """The fittest. One that is shunned counts only if all are."""
     fit = fittest(replicas)
     return [each for each in fit if not each.is_shunned] or fit
@@ -62,7 +62,7 @@ class _Table(Generic[_T]):
 
 class Router(Generic[_T]):
     def __init__(self) -> None:
-        self._open: Sequence[Replica[_T]] = ()
+        self._open: Collection[Replica[_T]] = ()
         self._table, self._turns = _Table[_T]([]), itertools.count()
         self.probes: list[Replica[_T]] = []
         """Shunned replicas that are each owed one request, whatever its key."""
@@ -72,7 +72,7 @@ class Router(Generic[_T]):
         """Those that get requests, other than probes."""
         return self._table.replicas
 
-    def publish(self, replicas: Sequence[Replica[_T]]) -> None:
+    def publish(self, replicas: Collection[Replica[_T]]) -> None:
         self._open = replicas
         if (best := preferred(replicas)) != self._table.replicas:
             self._table = _Table(best)
