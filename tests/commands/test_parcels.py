@@ -95,10 +95,12 @@ def test_links_that_fill_up_get_all_in_order_whoever_writes(busy, tls):
             catch_up()
             set_timer(writer.timer, 0)
             while not any(each.unsent for each in channels):  # Only one link is read.
-                post(30_000), read_all(ends[0], far)
-                if select.select([writer.timer], [], [], 0.002)[0]:
-                    stuck += writer.is_stuck
-                    writer.write({}, outlets)
+                post(30_000)
+                while ends[0].reader.received_bytes < writer.posted_bytes:
+                    if select.select([writer.timer], [], [], 0.001)[0] and writer.is_stuck:
+                        writer.write({}, outlets)
+                    channels[0].flush(), read_all(ends[0], far)
+            stuck += bool(select.select([writer.timer], [], [], 0)[0])
             catch_up()
 
 

@@ -1,5 +1,5 @@
 def has_wanted_deliveries(within_ns: int, /) -> bool:
-    """Whether a `BatchWriter` would lately have left a batch to the thread."""
+    """Whether a `BatchWriter` would lately have left a batch to the thread, since any dismissal."""
 
 def call_deliverer() -> bool:
     """True if there is none. The caller must then have `deliver_parcels` called, once."""

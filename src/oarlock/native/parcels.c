@@ -178,6 +178,7 @@ static PyObject *py_call_deliverer(PyObject *module, ARGUMENTS) {
 static PyObject *py_dismiss_deliverer(PyObject *module, ARGUMENTS) {
     pthread_mutex_lock(&post.lock);
     if (post.thread != ABSENT) post.thread = DISMISSED;
+    post.wanted_at_ns = 0;
     pthread_mutex_unlock(&post.lock);
     pthread_cond_signal(&post.has_work);
     Py_RETURN_NONE;
