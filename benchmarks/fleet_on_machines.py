@@ -48,16 +48,18 @@ PLANS = {
 }
 
 
-def signal_trees(agents: list[subprocess.Popen[bytes]], *numbers: int) -> None:
-    pids = [pid for agent in agents for pid in process_tree(agent.pid)]
-    for number in numbers:
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, number)
+def descendants() -> list[int]:
+    return [*process_tree(os.getpid())][1:]
+
+
+def send(number: int, pids: list[int]) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 @contextlib.contextmanager
-def running_agents(plan: Plan, count: int, domain: str, out: Path) -> Iterator[list[subprocess.Popen[bytes]]]:
+def running_agents(plan: Plan, count: int, domain: str, out: Path) -> Iterator[None]:
     agents = []
     with tempfile.TemporaryDirectory() as state, (out / "agents.log").open("a") as log:
         try:
@@ -66,9 +68,10 @@ def running_agents(plan: Plan, count: int, domain: str, out: Path) -> Iterator[l
                 command = [*OARLOCK, "agent", *options, "--state-dir", f"{state}/{port}"]
                 environment = os.environ | ({"OARLOCK_CORES": plan.cores} if plan.cores else {})
                 agents.append(subprocess.Popen(command, env=environment, stdout=log, stderr=log))
-            yield agents
+            yield
         finally:
-            signal_trees(agents, signal.SIGSTOP, signal.SIGKILL)
+            send(signal.SIGSTOP, descendants())
+            send(signal.SIGKILL, descendants())
             for agent in agents:
                 agent.wait()
 
@@ -88,11 +91,15 @@ def run(arguments: argparse.Namespace, further: list[str]) -> None:
     staying = len(machines) - len(domains[-1]) // plan.agents
     sessions = round(plan.sessions * sum(map(len, domains)) / PLANS[arguments.plan].agents)
     start, duration = arguments.start_at, arguments.duration
-    with running_agents(plan, plan.agents * bool(index), f"rack{(index - 1) // size}", out) as agents:
+    with running_agents(plan, plan.agents * bool(index), f"rack{(index - 1) // size}", out):
         if index >= staying:
+            time.sleep(max(0, start + duration / 2 - 2 - time.time()))
+            pids = descendants()  # That is slow on a busy machine.
             time.sleep(max(0, start + duration / 2 - time.time()))
-            (out / "fault-at").write_text(str(time.time()))
-            signal_trees(agents, signal.SIGSTOP)
+            at = time.time()
+            send(signal.SIGSTOP, pids)
+            send(signal.SIGSTOP, descendants())
+            (out / "fault-at").write_text(str(at))
             (out / "lost.txt").write_text("\n".join(domains[-1]))
         else:
             options = f"--slots {plan.slots} --sessions {sessions} --services {sessions // 100} --seed 1 "

@@ -26,3 +26,5 @@ Ten trials on one machine [did not reproduce the moves](the-large-runs-faults-on
 
 1. Which verdicts make sessions move on crowded virtual machines with tunnels between them? Fourteen machines at the large run's crowding should show that, with each verdict's seconds kept for replay.
 2. With that mended, do 120 sessions on 900 hosts, and 1,000 on 5,000, serve within 30 s, make no move, lose no value with a rack, and serve again within 10 s? The simulation's agents take no time, and a core carries about six real ones with their workers. So both need 101 machines of 8 cores.
+
+The first is answered below. It also showed that 100 machines have no cores to spare for either fleet, so the second question takes 151, with 6 or 34 agents on each.

@@ -50,6 +50,8 @@ class Conditions:
     is_one_way: bool = False
     """Only host 0 sends much."""
     has_controller: object = ()
+    crowded: dict = field(default_factory=dict)
+    """Hosts whose cores others keep busy, each with its workers' share and its heartbeats' queue."""
 
 
 class Trace:
@@ -88,7 +90,9 @@ class Trace:
         ping_s = self.noisy(800e-6 if host in now.queuing else 30e-6, 0.25)
         share = min(self.noisy(0.33 if host in now.starved else 0.95, 0.08), 1)
         wanted = now.awake * (0.45 if host in now.waiting else 1)
-        pace = HostPace(flows, None if host in now.has_controller else ping_s, wanted, share * wanted)
+        if taken := 0.8 * (host in now.crowded):
+            share, ping_s = (self.noisy(each, 0.08) for each in now.crowded[host])
+        pace = HostPace(flows, None if host in now.has_controller else ping_s, wanted, share * wanted, taken)
         self.speeds[host] += int(self.noisy(1000 * now.slow_cores.get(host, 1), 0.05))
         core, half_ns = (0, 0, self.now_ns // 10**9, self.speeds[host]), self.awake_ns // 2
         stream = StreamReport(done=self.done, computing_ns=half_ns, waiting_ns=half_ns, core=core)
@@ -128,6 +132,12 @@ HEALTHY = {
     "one host has more to do": slowed(late_readers=[1]),
     "a crowded host waits for one with more to do": slowed(starved=[1], waiting=[1]),
     "every host is starved": slowed(starved=ALL),
+    "the worst host of a crowded fleet": slowed(
+        crowded=dict.fromkeys(ALL, (0.6, 30e-6)) | {1: (0.25, 30e-6)}
+    ),
+    "the worst link of a crowded fleet": slowed(
+        queuing=ALL, crowded=dict.fromkeys(ALL, (0.2, 1e-3)) | {1: (0.15, 12e-3)}
+    ),
     "every core is slow": slowed(slow_cores=dict.fromkeys(ALL, 0.33)),
     "every link is slow": slowed(queuing=ALL),
     "every link loses": slowed(losing=ALL),
@@ -205,6 +215,17 @@ def test_two_hosts_that_cannot_be_told_apart_are_both_named(fault, kind):
         trace = Trace(2, seed)
         trace.run(15, Conditions(has_controller=fault.has_controller))
         assert next(filter(None, trace.run(25, fault))) == {(kind, 0), (kind, 1)}, seed
+
+
+def test_a_crowded_fleet_still_has_a_host_named_that_is_far_worse_than_the_rest():
+    for seed, hosts in itertools.product(SEEDS, (2, 3)):
+        fault = slowed(crowded=dict.fromkeys(ALL, (0.6, 30e-6)) | {1: (0.1, 30e-6)})
+        assert Trace(hosts, seed).run(12, fault)[-1] == {("cpu", 1)}, seed
+
+
+def test_a_sessions_hosts_on_one_machine_do_not_starve_each_other():
+    for seed in SEEDS:
+        assert not any(Trace(4, seed, machines=[0, 1, 1, 1]).run(20, slowed(starved=[1, 2, 3])))
 
 
 def test_hosts_on_the_same_cores_are_never_compared():

@@ -6,6 +6,8 @@ import signal
 import pytest
 
 import oarlock
+from oarlock._controller.saved import placing
+from oarlock._controller.saved.client import holds_client
 from oarlock._controller.saved.fleet import farthest_first
 from tests.saved.agents import PATIENCE_S, await_values, check_on, has_confirmed, held
 from tests.saved.values import SMALL, save
@@ -35,6 +37,36 @@ def save_on_the_first(hosts, path):
 def test_every_position_comes_once_and_the_farthest_first(taken, first):
     order = [*farthest_first(taken, 8)]
     assert order[0] == first and sorted(order) == [*range(8)]
+
+
+def test_a_save_goes_elsewhere_if_a_host_falls_silent_with_its_copy(agents, tmp_path, monkeypatch):
+    def note_and_freeze(self, host, parts, note=placing.Placing._note):
+        note(self, host, parts)
+        if host != hosts[0] and not frozen:
+            frozen.append(host)
+            undo.enter_context(paused(agents.processes[host].pid))
+
+    (hosts, path), frozen = start(agents, tmp_path, "abc"), []
+    monkeypatch.setattr(placing.Placing, "_note", note_and_freeze)
+    with contextlib.ExitStack() as undo:
+        saved = save_on_the_first(hosts, path)
+    assert len(frozen) == 1 and {*saved.hosts} == {*hosts} - {*frozen}
+
+
+def test_a_save_that_meets_a_silent_host_does_not_try_its_neighbours(agents, tmp_path):
+    hosts, path = start(agents, tmp_path, "a" * 8, named_by="nobody")
+    with paused(*(agents.processes[host].pid for host in hosts[3:6])):
+        saved = save_on_the_first(hosts, path)
+    assert {*saved.hosts} in ({hosts[0], hosts[2]}, {hosts[0], hosts[6]})
+    assert {*hosts[3:6]}.intersection(holds_client().hosts._failures) == {hosts[4]}
+
+
+def test_one_hosts_parts_go_to_one_other_host(agents, tmp_path):
+    hosts = [
+        agents.add(1, arguments=["--domain", name, "--slots", slots])[0] for name, slots in ("a3", "b1", "b1")
+    ]
+    with oarlock.Session(3, hosts=hosts) as session:
+        assert len(save(session, 3).hosts) == 2
 
 
 def test_with_no_domains_copies_and_repairs_go_far_away_in_the_list(agents, tmp_path):

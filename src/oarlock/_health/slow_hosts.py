@@ -3,7 +3,7 @@
 Every verdict needs three things.
 
 - A symptom in the machine, which no program causes by how long it computes or waits.
-- It shows in nearly all of the last seconds, and not on every host.
+- It shows in nearly all of the last seconds, and not on every host. In a crowded fleet, it is extreme.
 - Steps have slowed.
 
 A full link queues and drops packets however healthy it is. So a link is blamed only if it carries no more
@@ -37,6 +37,8 @@ _SLOW_SHARE = 0.45
 """Of the processor time that workers want. Two that Linux wakes on one core of a healthy host get half."""
 _TAKEN = 0.75
 """A host has cores to spare while others use less of them."""
+_CROWDED, _WELL_FED = 0.5, 0.8
+"""A host is crowded while others use more of its cores than the first, and its share is below the second."""
 _SLOW_CORE = 0.42
 """A healthy virtual core falls to 0.54 of its speed while the other half of the physical one is in use."""
 _QUEUE_S = 200e-6
@@ -81,6 +83,10 @@ def _is_better_fed(peer: HostSecond, host: HostSecond) -> bool:
     return peer.share > max(_SLOW_SHARE, 1.8 * host.share)
 
 
+def _is_crowded(host: HostSecond) -> bool:
+    return host.taken > _CROWDED and host.share < _WELL_FED
+
+
 class _Evidence:
     """`past` has earlier seconds, in which the generation was working as usual."""
 
@@ -115,6 +121,17 @@ class _Evidence:
         usual_s = median(costs) * sum(each.progress for each in latest)
         return sum(each.awake for each in latest) > _SLOWED * usual_s
 
+    @cached_property
+    def _is_fleet_crowded(self) -> bool:
+        """Then some host is always the worst, and some the best. But a move would only meet other crowds."""
+        machines = {node.machine for node in self._nodes.values()}
+        crowded = {
+            node.machine
+            for first, node in self._nodes.items()
+            if 2 * sum(_is_crowded(each.hosts[first]) for each in self._window) >= WINDOW
+        }
+        return len(crowded) > max(len(machines) / 2, 1)
+
     def _processors(self) -> Iterator[Slow]:
         window = self._window
         fastest = [max(host.core_speed for host in each.hosts.values()) for each in window]
@@ -135,8 +152,13 @@ class _Evidence:
                 _is_sustained(_is_better_fed(each.hosts[peer], each.hosts[first]) for each in window)
                 for peer in peers
             )
+            share = median(host.share for host in own)
+            if self._is_fleet_crowded:
+                others = [peer for peer, other in self._nodes.items() if other.machine != node.machine]
+                has_fed_peer &= (
+                    median(each.hosts[peer].share for each in window for peer in others) > _FAR * share
+                )
             if is_starved and (has_fed_peer or len(self._nodes) == 1):
-                share = median(host.share for host in own)
                 text = f"{node.host} gives its workers {share:.0%} of the processor time that they ask for"
                 yield Slow((node.host,), "cpu", text)
             elif peers and _is_sustained(speeds):
@@ -150,9 +172,10 @@ class _Evidence:
     @cached_property
     def _calmest(self) -> list[int]:
         """Of the hosts whose heartbeats cross a network."""
-        return sorted(filter(self._pings_s, self._nodes), key=lambda host: fmean(self._pings_s(host)))[
-            :_COMPARED
-        ]
+        hosts = sorted(filter(self._pings_s, self._nodes), key=lambda host: fmean(self._pings_s(host)))
+        if self._is_fleet_crowded:  # Waits for a core delay packets too.
+            hosts = [host for host in hosts if median(self._pings_s(host)) < _QUEUE_S]
+        return hosts[:_COMPARED]
 
     def _calmer_peers(self, host: int, least_s: float) -> Iterator[int]:
         """Those whose heartbeats queue for far less long, if the host's do for `least_s`."""
@@ -291,8 +314,19 @@ class Judge:
         self._recent, self._past = deque[Second](maxlen=_LOSS_WINDOW), deque[Second](maxlen=_PAST)
         self._since_symptom = WINDOW
 
+    def _with_shared_cores(self, second: Second) -> Second:
+        """Workers under several agents of one machine also wait for each other, which is no fault."""
+        needed = defaultdict[int, float](float)
+        for first, host in second.hosts.items():
+            needed[self._nodes[first].machine] += host.needed
+        hosts = {
+            first: host._replace(needed=min(needed[self._nodes[first].machine], host.wanted))
+            for first, host in second.hosts.items()
+        }
+        return second._replace(hosts=hosts)
+
     def judge(self, second: Second) -> Pace:
-        self._recent.append(second)
+        self._recent.append(self._with_shared_cores(second))
         evidence = _Evidence(self._nodes, recent := list(self._recent), self._past)
         slow, window = evidence.verdicts(), recent[-WINDOW:]
         self._since_symptom = 0 if evidence.has_symptom else self._since_symptom + 1

@@ -22,6 +22,8 @@ from oarlock._protocol.holds import Held, Renew, Signpost
 from oarlock.errors import OarlockError
 
 _TICK_S, _RETRY_S = 0.25, 1.0
+_REST_S = 0.9
+"""Between pings. A host may watch hundreds of others, and loses only this much time when one goes."""
 _AT_ONCE, _RETRIES_AT_ONCE = 32, 128
 
 
@@ -155,6 +157,7 @@ class Repairs:
         self._watched.add(host)
         caller = self._callers.ask(host, self._secret, Renew(""), hear)
         caller.watchers.add(lose)
+        caller.rest_s = _REST_S
 
     def _note_down(self, host: str, error: OarlockError) -> None:
         if host not in self._down:

@@ -52,6 +52,11 @@ def as_error(error: Exception) -> OarlockError:
     return error if isinstance(error, OarlockError) else exhaustion(error) or ChannelError(str(error))
 
 
+def _next_tick_s(loop: Loop) -> float:
+    """About a tick away, and at one moment for all of a loop's connections, since waking costs the most."""
+    return 1.5 * _TICK_S - (time.monotonic() + id(loop) % 251 / 1000) % _TICK_S
+
+
 class Watchdog:
     """Calls `on_silence` once nobody has called `feed` for `limit_s`, unless it has been stopped."""
 
@@ -71,7 +76,7 @@ class Watchdog:
         if self._on_silence and self._silent_s >= self._limit_s:
             self._on_silence(ChannelTimeout(f"it was silent for {self._limit_s:g} s"))
         elif self._on_silence:
-            self._loop.after(_TICK_S, self._tick)
+            self._loop.after(_next_tick_s(self._loop), self._tick)
 
 
 class Steps(Generic[_T]):
@@ -238,6 +243,8 @@ class Caller:
         """They keep the connection open, and hear if it fails."""
         self.is_quiet = False
         """If so, pings get no echo. A process that dies with bytes unread resets its connection."""
+        self.rest_s, self._heard_at_s = 0.0, -math.inf
+        """With no request open, it sends no ping for so long after it has heard from the far end."""
         self.identity = self.address = self.own_ip = self._far_ip = ""
         """Once it has answered: which process that was, its numeric address, and this end's."""
         self.domain = ""
@@ -280,14 +287,17 @@ class Caller:
         self._idle_s = 0 if self._open or self.watchers else self._idle_s + _TICK_S
         if self._idle_s > _IDLE_S:
             return self._end(None)
-        if is_quiet := self.is_quiet and not self._open:
+        may_rest = not self._open and time.monotonic() < self._heard_at_s + self.rest_s
+        if (is_quiet := self.is_quiet and not self._open) or may_rest:
             self._watchdog.feed()
-        self._unsent.append(_QUIET_PING if is_quiet else PING)
-        self._flush()
-        self._loop.after(_TICK_S, self._tick)
+        if not may_rest:
+            self._unsent.append(_QUIET_PING if is_quiet else PING)
+            self._flush()
+        self._loop.after(_next_tick_s(self._loop), self._tick)
 
     def _hear(self, frames: list[Frame]) -> None:
         self._watchdog.feed()
+        self._heard_at_s = time.monotonic()
         for _, _, number, payload in frames:
             if number in self._open:
                 self._adapt(answer := unpack(payload, self._decoder), self.own_ip, self._far_ip)

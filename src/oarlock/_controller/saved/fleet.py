@@ -163,9 +163,9 @@ class Fleet:
     ) -> str:
         """The host for another copy of what `holders` have, if any is left.
 
-        `loads` are the copies of this save that hosts have been given. With `may_ask`, a host that has yet
-        to say its domain counts as one in another. With `may_retry`, one in another comes first even if it
-        has failed lately, unless that took long.
+        `loads` are the copies of this save that hosts have been given from other hosts. With `may_ask`, one
+        that has yet to say its domain counts as in another. With `may_retry`, one in another comes first even
+        if it has failed lately, unless that took long.
         """
         sites, recent_s = [*map(self.site, holders)], time.monotonic() - _AVOID_S
         is_named, slow = any(each.domain for each in sites), defaultdict[str, list[float]](list)
@@ -192,7 +192,9 @@ class Fleet:
                 loads[host],
             )
 
-        taken = [self._positions[host] for host in holders if host in self._positions]
+        # A silent host's neighbours may have gone with it, and their domains may be unknown.
+        silent = (host for host, at_s in self._slow_at_s.items() if at_s > recent_s)
+        taken = {self._positions[host] for host in (*holders, *silent) if host in self._positions}
         least: tuple[float, ...] = (math.inf,)
         best = ""
         for host in map(self._ring.__getitem__, farthest_first(taken, len(self._ring))):
