@@ -96,6 +96,24 @@ def test_a_wide_session_that_loses_its_whole_domain_keeps_its_layout_after_one_p
     assert counts_of(placement) == [each.slots for each in placement.reservations] == layout
 
 
+@pytest.mark.parametrize(("sound", "is_a_move"), [(2, False), (0, False), (2, True), (0, True)])
+def test_a_robbed_host_comes_last_and_is_no_refuge_from_a_starved_one(monkeypatch, sound, is_a_move):
+    fleet = SimulatedFleet(monkeypatch, 1, hosts=100)
+    robbed = fill(fleet, but=20)[sound:]
+    for name in robbed:
+        fleet.hosts[name].is_robbed = True
+    placement = fleet.placement(8)
+    placement._supervised.starved = [1] * is_a_move
+    fleet.start(Controller(), placement.acquire)
+    with (
+        pytest.raises(oarlock.FleetFull, match="hypervisor")
+        if is_a_move > sound
+        else contextlib.nullcontext()
+    ):
+        fleet.run()
+        assert [node.host in robbed for node in placement.nodes] == [not sound] * 2
+
+
 def test_lost_nodes_share_a_host_where_no_others_have_room(monkeypatch):
     fleet, controller = SimulatedFleet(monkeypatch, 1, hosts=100), Controller()
     [placement], _ = start_together(fleet, [8], [controller])

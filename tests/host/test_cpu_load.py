@@ -115,3 +115,17 @@ def test_a_session_that_is_given_other_cores_does_not_take_their_past_for_steal_
 def test_this_machine_can_be_read():
     ticks = cpu_load._read_ticks()
     assert 0 < ticks.idle < ticks.total - ticks.stolen
+
+
+def test_an_agent_remembers_a_theft_of_busy_cores_until_they_are_busy_without_or_long_idle(monkeypatch):
+    def is_robbed_after(periods, used, stolen):
+        for _ in range(periods):
+            ticks[:] = ticks[0] + 100, ticks[1] + 100 - used, ticks[2] + stolen
+            theft.update()
+        return theft.is_robbed
+
+    theft, ticks = cpu_load.Theft(), [0, 0, 0]
+    monkeypatch.setattr(cpu_load, "_read_ticks", lambda: cpu_load._Ticks(*ticks))
+    assert not is_robbed_after(10, 10, 8) and not is_robbed_after(10, 60, 12)
+    assert is_robbed_after(2, 80, 40) and is_robbed_after(100, 2, 0) and not is_robbed_after(50, 2, 0)
+    assert is_robbed_after(2, 80, 40) and not is_robbed_after(1, 80, 0)

@@ -38,7 +38,7 @@ _WAKE_S = 0.03
 
 class Host:
     def __init__(self, capacity, domain):
-        self.domain = domain
+        self.domain, self.is_robbed = domain, False
         self.capacity, self.line, self.board, self.is_lost, self.dials = capacity, [], HintBoard(), False, 0
         self.occupied = 0
         """By sessions that are not simulated."""
@@ -66,7 +66,7 @@ class _Connector:
         if (host := self.fleet.hosts[self.host]).is_lost:
             raise ChannelTimeout(f"{self.host} is silent")
         host.dials += 1
-        self.controller.domains[self.host] = host.domain
+        self.controller.domains[self.host], self.is_robbed = host.domain, host.is_robbed
         return host
 
     def query(self, hello, *_):

@@ -24,7 +24,7 @@ class Traffic(NamedTuple):
 
 
 class HostSecond(NamedTuple):
-    """The first four are as in `HostPace`."""
+    """The first four and the last are as in `HostPace`."""
 
     wanted: float = 0
     needed: float = 0
@@ -35,6 +35,7 @@ class HostSecond(NamedTuple):
     core_speed: float = 0
     """In any unit. Zero if it was not measured."""
     traffic: Traffic = Traffic()
+    stolen: float = 0
 
     @property
     def share(self) -> float:
@@ -119,6 +120,7 @@ class PaceHistory:
                 computing_ns / workers_ns,
                 speeds / probes if probes > 0 else 0,
                 _traffic(sent[first], received[first]),
+                pace.stolen,
             )
             awake = max(awake, (computing_ns + waiting_ns) / workers_ns)
             progress += finished * 1e9 / workers_ns / self._hosts

@@ -41,6 +41,7 @@ _CROWDED, _WELL_FED = 0.5, 0.8
 """A host is crowded while others use more of its cores than the first, and its share is below the second."""
 _SLOW_CORE = 0.42
 """A healthy virtual core falls to 0.54 of its speed while the other half of the physical one is in use."""
+_NOTABLY_STOLEN = 0.1
 _QUEUE_S = 200e-6
 _LOSSY = 0.005
 _COMPARED = 4
@@ -160,6 +161,8 @@ class _Evidence:
                 )
             if is_starved and (has_fed_peer or len(self._nodes) == 1):
                 text = f"{node.host} gives its workers {share:.0%} of the processor time that they ask for"
+                if (stolen := median(host.stolen for host in own)) > _NOTABLY_STOLEN:
+                    text += f" (its hypervisor takes {stolen:.0%})"
                 yield Slow((node.host,), "cpu", text)
             elif peers and _is_sustained(speeds):
                 text = f"the cores of {node.host} run at {median(speeds):.0%} of another host's speed"

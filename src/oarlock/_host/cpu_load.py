@@ -48,6 +48,31 @@ def _read_ticks() -> _Ticks:
     return _Ticks(total, idle, stolen, frozenset(names))
 
 
+class Theft:
+    """What an agent tells searches of its hypervisor. Sessions leave such a host, so it always has room."""
+
+    PERIOD_S = 4.0
+    _BUSY, _ROBBED, _MEMORY_PERIODS = 0.25, 0.3, 150
+    """Shares of all the time, and of that which was used. Every wake-up of an idle core counts as stolen."""
+
+    def __init__(self) -> None:
+        self._ticks, self._share, self._idle_periods = _Ticks(), 0.0, 0
+
+    @property
+    def is_robbed(self) -> bool:
+        return self._share > self._ROBBED
+
+    def update(self) -> None:
+        before, self._ticks = self._ticks, _read_ticks()
+        total, idle, stolen = (now - then for now, then in zip(self._ticks[:3], before[:3], strict=True))
+        if before.cores == self._ticks.cores and total - idle > self._BUSY * total > 0:
+            self._share, self._idle_periods = (self._share + stolen / (total - idle)) / 2, 0
+        elif (periods := self._idle_periods + 1) < self._MEMORY_PERIODS:
+            self._idle_periods = periods
+        else:
+            self._share = 0
+
+
 class CpuLoad:
     def __init__(self, workers: int = 1) -> None:
         self.load, self._workers, self._quota = Load.LIGHT, workers, quota()

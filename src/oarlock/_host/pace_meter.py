@@ -43,7 +43,7 @@ class PaceMeter:
         if needed < _IN_DOUBT * wanted and wanted - needed > 0.1:
             self._family = descendants(os.getpid())
         wanted /= 1 - self._cpu.stolen
-        return HostPace(flows, ping_queue_s, wanted, needed, max(self._cpu.used - own, 0))
+        return HostPace(flows, ping_queue_s, wanted, needed, max(self._cpu.used - own, 0), self._cpu.stolen)
 
     def _given_cores(self) -> int:
         """An agent may hold each of its sessions to a share of the host."""

@@ -92,6 +92,8 @@ class Answer(msgspec.Struct):
     """Another process will own the connection."""
     domain: str = ""
     """An agent's, if it was given one."""
+    is_robbed: bool = False
+    """Whether an agent's hypervisor took much of its cores' time when they were last busy."""
 
 
 class PeerExhausted(ResourceExhausted):

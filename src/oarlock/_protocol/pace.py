@@ -41,6 +41,8 @@ class HostPace(Struct, frozen=True, array_like=True):
     """What that would have been, had the generation had the host's cores to itself."""
     taken: float = 0
     """The share of the host's cores that others used."""
+    stolen: float = 0
+    """The share of all that was used which the hypervisor took."""
 
 
 class Slow(Struct, frozen=True):

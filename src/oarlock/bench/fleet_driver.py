@@ -43,14 +43,14 @@ def _step(
     return total
 
 
-def _read_machine() -> tuple[str, float, float, float]:
-    """Its id, its clock, the CPU seconds that it has used, and the MiB that are not available."""
-    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+def _read_machine() -> tuple[str, float, float, float, float]:
+    """Its id, its clock, the CPU seconds that it has used and lost, and the MiB that are not available."""
+    user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     kib = {line.split()[0]: int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()}
     used_mib = (kib["MemTotal:"] - kib["MemAvailable:"]) / 1024
     # Virtual machines that were restored from one snapshot share a boot id.
     name = f"{socket.gethostname()} {boot_id()}"
-    return name, time.monotonic(), (user + nice + system + irq + softirq) / 100, used_mib
+    return name, time.monotonic(), (user + nice + system + irq + softirq) / 100, stolen / 100, used_mib
 
 
 class _Seat:
@@ -153,8 +153,9 @@ class _Serving:
                 time.sleep(max(0, min(now + tick_s, step_due) - time.monotonic()))
         self._start_step(seat, time.monotonic()).result(_GRACE_S)
         after = self._one_a_host.call(_read_machine).gather(_GRACE_S)
-        for (machine, then_s, then_cpu_s, _), (_, now_s, cpu_s, used_mib) in zip(before, after, strict=True):
-            seat.record.machines[machine] = Usage((cpu_s - then_cpu_s) / (now_s - then_s), used_mib)
+        for old, new in zip(before, after, strict=True):
+            used, stolen = ((new[at] - old[at]) / (new[1] - old[1]) for at in (2, 3))
+            seat.record.machines[new[0]] = Usage(used, new[4], stolen)
         self._slow.ask_workers()
         if now >= end:
             seat.values.check(session)
@@ -212,6 +213,10 @@ class _Service(logging.Handler):
                             return
                     except oarlock.SessionEnded as error:
                         self.note(error)
+                    except TimeoutError:
+                        self.note(TimeoutError(f"a step was over {_GRACE_S} s late as the load left"))
+                        if time.monotonic() > end:
+                            return
                 was_empty, seat.is_empty = seat.is_empty, True
                 time.sleep(was_empty * _TICK_S * len(self.seats) ** 0.5)
             raise TimeoutError("the session kept failing")

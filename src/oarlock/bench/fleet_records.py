@@ -61,6 +61,8 @@ class Usage(Struct):
 
     cpu_cores: float
     memory_mib: float
+    stolen_cores: float = 0
+    """What its hypervisor took besides."""
 
 
 class Saves(Struct):

@@ -201,6 +201,7 @@ def summarize(parts: Sequence[Results], fault: Fault | None) -> Figures:
         "steps_lost_to_errors": sum(record.failed_steps for record in records),
         "wrong_answers": sum(record.wrong_answers for record in records),
         **_spread("machine_cpu_cores", [usage.cpu_cores for usage in machines.values()]),
+        **_spread("machine_stolen_cores", [usage.stolen_cores for usage in machines.values()]),
         **_spread("machine_memory_mib", [usage.memory_mib for usage in machines.values()]),
         **_spread("controller_cores", [record.controller_cores for record in records]),
         "status_s": [round(look.took_s, 2) for look in looks],

@@ -44,6 +44,7 @@ class Connector:
         self.address, self.secret, self.host = str(address), secret, str(host or address)
         self._target, self.agent = self.address, ""
         """Once it has answered, the agent's identity, which is the same under all of its names."""
+        self.is_robbed = False
 
     def look_up(self, watch: Watch) -> None:
         """Call it before timing the agent's answer, since a slow nameserver says nothing about the host.
@@ -67,7 +68,7 @@ class Connector:
         """Blocks until the agent has admitted the stream. Raises `ChannelError` or `Refused`."""
         stream, answer = dial(self._target, self.secret, hello, watch)
         self.agent = last_agents[self.host] = answer.listener
-        last_domains[self.host] = answer.domain
+        last_domains[self.host], self.is_robbed = answer.domain, answer.is_robbed
         return close_in_children(stream)
 
     def ends(self, stream: ByteStream) -> tuple[str, str]:

@@ -27,7 +27,7 @@ class HostProbe:
     def __init__(
         self, secret: bytes, timeout_s: float = ANSWER_S, name: str = "", starved: Collection[int] = ()
     ) -> None:
-        """It takes no offer from the machines in `starved`."""
+        """It takes no offer from the machines in `starved`, or if there are any, from a robbed host."""
         self._starved = starved
         self._secret, self._timeout_s, self._name = secret, timeout_s, name
         self._answers: queue.SimpleQueue[tuple[str, Reservation | Exception]] = queue.SimpleQueue()
@@ -94,6 +94,9 @@ class HostProbe:
             if answer.machine in self._starved:
                 answer.close()
                 answer = ChannelError(f"{host} shares the cores of the slow host")
+            elif self._starved and connector.is_robbed:
+                answer.close()
+                answer = ChannelError(f"{host} loses much of its cores' time to its hypervisor")
         except PeerExhausted as error:
             answer = ChannelError(f"{host}: {error}")
         except (OarlockError, OSError, MemoryError) as error:

@@ -358,7 +358,7 @@ class SlotSearch:
         offer = self._probe.offers[host]
         own = sum(each.connector.agent == offer.connector.agent for each in self._beside)
         others = max(self._shared.get(host, 0), offer.namesakes - own)
-        return Doubts(offer.draining, blame_of(host, self._suspected), others)
+        return Doubts(offer.draining, blame_of(host, self._suspected) + offer.connector.is_robbed, others)
 
     def _ranking(self, preference: Iterable[str]) -> Ranking:
         rooms, domain_of = self._rooms(), self._domains.of

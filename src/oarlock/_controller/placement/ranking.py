@@ -3,7 +3,7 @@
 There is one order of preference, and each item counts only between plans that are alike in all before it:
 
 1. no host that is draining;
-2. the least blamed hosts;
+2. the least blamed hosts, where a hypervisor's theft counts as half a failure;
 3. hosts with the fewest related sessions;
 4. the host that is being replaced;
 5. domains with the fewest related sessions;
