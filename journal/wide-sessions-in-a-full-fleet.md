@@ -1,6 +1,6 @@
 # Wide sessions in a full fleet
 
-Sessions had been tried with 64 workers, and large fleets without TLS. The aim is 1,000 sessions of up to 256 workers on 5,000 hosts. docs/scale.md has today's figures.
+Sessions had been tried with 64 workers, and large fleets without TLS. The aim is 1,000 sessions of up to 256 workers on 5,000 hosts. The last section has the figures, and [a later entry](a-rack-in-a-large-fleet.md) the reasons for the moves.
 The *busy machine* below had 32 cores and a load of 10 to 120, so trust its counts more than its times.
 
 ## What grows with width
@@ -58,7 +58,7 @@ Ten machines showed how many agents a core carries, but not what grows with the 
 find room in a fleet that is 90% full within 20 s? Do 120 sessions hold 20,000 commands a second each on 900 hosts, with TLS? The simulation's agents take no time, and 32 cores carry about 200 real ones.
 At 50 and 9 agents on 8 cores, the crowding that held above, both questions need 100 machines, and one more to time `status`.
 
-docs/scale.md has the three runs: the load held, and starts and recoveries were in time. The 120 sessions ran only once. Four things showed that ten machines had not, and none is mended:
+The last section has the three runs: the load held, and starts and recoveries were in time. The 120 sessions ran only once. Four things showed that ten machines had not, and none is mended:
 
 - **A wide session's search is too slow for a cold start.** In each run, two sessions of 216 to 256 workers had heard 688 or 752 hosts when their 10 s ran out, and lacked 8 to 40 slots. The simulation had placed everybody in 3 s.
   We suppose that small sessions fill the fleet first, while the wide one's controller shares its cores with 50 agents. Their second attempts served.
@@ -108,3 +108,47 @@ On a quiet machine, in two runs each, 50 replicas idled at 0.50 and 0.53 of a co
 
 They closed one after another, so workers that used their 7 s to exit would have taken six minutes. All are now asked first. Idle, each session's timers woke its thread separately, and each read the certificates
 four times a second, on a new thread. Timers of one period now share a wake-up, and a process reads once for all. They still start one at a time: `set_up` is promised to run alone, and a real one takes far longer than a start.
+
+## The figures that the manual had for 0.7.0
+
+These are all the runs at this size, with version 0.7.0 and TLS. They had **101 EPYC virtual machines of 8 cores**, and a *host* is one of many agents on a machine. The network was tunnelled, with round trips of about 3 ms,
+and machines can differ in speed by a factor of two. Halfway through each run of 180 s, whole machines were lost: half had their processes killed, and half were cut off. Pairs are the median session and the worst.
+
+| | 120 sessions on 900 hosts of 8 slots | 1,000 on 5,000 hosts of 4 | The same, with another seed |
+|---|---|---|---|
+| Agents on a machine; cores in use on the median one | 9; 5.0 | 50; 4.0 | 50; 3.8 |
+| Workers in a session; in all | 8 to 64; 6,120 | 8 to 256; 18,000 | 8 to 256; 18,000 |
+| Commands a second offered to each | 20,000 | 1 | 1 |
+| A step; a worker's shard | 16 KiB every 0.2 s; 8 MiB | 1 KiB every 2 s; 1 MiB | The same |
+| Start to the first correct step | 6 / 9 s | 6 / 24 s | 5 / 34 s |
+| Commands a second | 19,988 / 19,928 | | |
+| A step's wait: p50 | 25 / 47 ms | 7 / 37 ms | 7 / 35 ms |
+| … p99, which of 90 steps is the slowest | 0.27 / 1.8 s | 0.25 / 2.4 s | 0.24 / 8.7 s |
+| Machines lost; their hosts; sessions that ended | 2; 18; 15 | 4; 200; 132 | 4; 200; 123 |
+| From the loss to the error | 1.0 / 5.5 s | 1.4 / 6.3 s | 1.4 / 6.2 s |
+| … to the next correct step, with no standby | 8 / 10 s | 8 / 13 s | 8 / 14 s |
+| Wrong answers; errors in other sessions after the loss | 0; 0 | 0; 0 | 0; 0 |
+| Starts that got `FleetFull` and were tried again | 0 | 2 | 2 |
+| Moves away from a live session | 122 | 0 | 5 |
+| The benchmark's verdict | Passed | **Failed** | **Failed** |
+
+Both larger runs fail the benchmark, because two sessions of over 200 workers did not find their slots within its 10 s, although the fleet had room. Such a search now goes on, as 500 agents on one machine have shown.
+In the last run it also counted three sessions as struck and not serving again. They served to the end, and only an unused replacement was on a lost host. But each had one step of over 8 s, and we do not know why. Crowded cores alone give such steps on one machine, and a lost replacement does not.
+
+The 122 moves lost no step, but each cost a set-up. No host was slowed on purpose, though nine shared each machine's cores. [A likely cause](a-share-of-cores-looked-like-a-slow-host.md) is mended, but the run has not been repeated.
+
+Machines with no cores to spare did not hold these loads, in trials on ten. With 14 agents of 8 slots on each, steps fell up to 7 s behind. With 78 agents and 100 commands a second, starts of over 64 workers kept failing with `HostLost`.
+
+One session with TLS, on simulated hosts of 8 slots within one 32-core machine. One run each.
+
+| Workers | 16 | 64 | 144 | 256 |
+|---|---|---|---|---|
+| Start; first sum | 0.2; 0.02 s | 0.4; 0.04 s | 0.7; 0.12 s | 1.3; 0.35 s |
+| From a worker's kill to the error; from a host's freeze | 0.01; 5.0 s | 0.01; 4.9 s | 0.02; 5.1 s | 0.02; 5.1 s |
+| The idle store's cores | 0.01 | 0.03 | 0.05 | 0.09 |
+| Descriptors: store; controller, after a scatter | 32; 35 | 92; 107 | 192; 163 | 332; 219 |
+
+Alone on ten such machines, 256 workers on 32 hosts joined in 2.2 s. When two of the hosts were cut off, the error came after 5.1 s, and new workers had joined 2.2 s later.
+
+`oarlock status`: from one of the 101 machines, 5,000 idle hosts took 4.5 and 5.7 s. With 4% lost, they took 6.5 and 6.8 s,
+so the aim of 5 s is **missed**. No sound host was called lost.

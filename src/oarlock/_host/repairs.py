@@ -23,7 +23,7 @@ from oarlock.errors import OarlockError
 
 _TICK_S, _RETRY_S = 0.25, 1.0
 _REST_S = 0.9
-"""Between pings. A host may watch hundreds of others, and loses only this much time when one goes."""
+"""Between pings. A host may watch hundreds of others, and one that it wrongly gives up has its grace."""
 _AT_ONCE, _RETRIES_AT_ONCE = 32, 128
 
 

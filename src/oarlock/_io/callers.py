@@ -287,10 +287,9 @@ class Caller:
         self._idle_s = 0 if self._open or self.watchers else self._idle_s + _TICK_S
         if self._idle_s > _IDLE_S:
             return self._end(None)
-        may_rest = not self._open and time.monotonic() < self._heard_at_s + self.rest_s
-        if (is_quiet := self.is_quiet and not self._open) or may_rest:
+        if is_quiet := self.is_quiet and not self._open:
             self._watchdog.feed()
-        if not may_rest:
+        if self._open or time.monotonic() > self._heard_at_s + self.rest_s:
             self._unsent.append(_QUIET_PING if is_quiet else PING)
             self._flush()
         self._loop.after(_next_tick_s(self._loop), self._tick)
