@@ -22,6 +22,8 @@ Once an update is proven and recorded, an error on another session ejects that o
 One file, replaced by `rename` after `fsync`: a line with the format and a checksum, and then JSON. A log would make a write smaller, but a record changes a few times a minute at most, and a whole one needs no replay.
 
 - **Functions are looked up when they run.** Looking them up at the start would leave no way to replace an update whose function has gone.
+- **A change can be proven on a session that lacks such updates.** An independent check, run by a model, renamed a module with two keys' functions, and each repair was refused for the other. That session never serves.
+  Leaving out an update that merely raises was rejected: a `replace()` with one bad file would then spoil a record that still worked.
 - **The calling program runs the decoded update too.** Otherwise only a restart would show that two names for one list had become two lists.
 - **A pin keeps its plans,** with each chunk's digest. With names alone, the next program would read and hash the whole checkpoint, and would need it to exist.
 - **Each name has its own folder inside the given one.** That can be made private without changing a folder that the user has other uses for.
@@ -36,6 +38,8 @@ For 1,000 tensors on 64 ranks a pin has 326 kB, and takes 0.13 s to encode. Deco
 | Slots | A reservation is marked once its session has started. If it ends with slots, they are kept for the name, outside the waiting line. | Using them up at a `Take`: a search that fails gives its slots back, and the rival would get them. |
 | Shards | A note of all the record's shards, which stays until the next | Keeping a lost connection's pins: nobody would know which to drop, and a clean restart would lose them. |
 | Saved values | A claim that is named for the update, and that no death ends | A claim for each program, which its successor would have to find and end |
+
+Notes were first ordered by the record's serial. The same check put a record back from a backup, and agents ignored its notes. Now only one program's are ordered.
 
 At first only a kill or silence kept the slots. But most programs die of an exception, which closes their supervisor in good order, and so gave the slots to the rival. Such a close now tells agents that the program has failed.
 

@@ -3,6 +3,7 @@
 import json
 import os
 import pickle
+import shutil
 import time
 
 import pytest
@@ -77,6 +78,17 @@ def test_a_program_that_ends_by_an_error_leaves_its_slots_to_its_name(tmp_path):
         with supervisor_for(tmp_path, **options) as second:
             assert answers(second, 2) == {0}
         assert status_of(fleet.hosts[0]).free == 2
+
+
+def test_hosts_follow_a_record_that_is_put_back_from_a_backup(tmp_path):
+    with oarlock.local_fleet(1, 1) as fleet:
+        for folder, versions in [("latest", [1]), ("latest", [2, 3, 4]), ("backup", [5])]:
+            with supervisor_for(tmp_path / folder, hosts=fleet.hosts) as supervisor:
+                for version in versions:
+                    supervisor.update(become, version, key="weights", version=version)
+            if versions == [1]:
+                shutil.copytree(tmp_path / "latest", tmp_path / "backup")
+        until(lambda: record_on(fleet.hosts)["version"] == "5", 60)
 
 
 def test_recorded_shards_are_not_evicted_until_they_are_released(tmp_path, monkeypatch):

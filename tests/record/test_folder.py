@@ -129,6 +129,24 @@ def test_an_update_whose_function_has_gone_is_named_and_can_be_replaced(folder, 
         assert ask(supervisor) == 2
 
 
+def test_two_functions_that_have_gone_and_new_files_are_mended_in_turn(folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("FIRST_WEIGHTS", path := checkpoint(tmp_path / "1.safetensors", 1))
+    with supervisor_for(folder) as supervisor:
+        supervisor.update(load, path, key="weights")
+        supervisor.update(load, path, key="adapter")
+    monkeypatch.delattr(service, "load")
+    with supervisor_for(folder, 2) as supervisor:
+        with pytest.raises(oarlock.Refused, match="key='weights'"):
+            supervisor.replace()
+        with pytest.raises(oarlock.Refused, match="key='adapter'"):
+            supervisor.update(become, 5, key="weights")
+        with pytest.raises(oarlock.Refused, match="which this program lacks"):
+            ask(supervisor)
+        supervisor.update(note, key="adapter")
+        supervisor.resize(2)
+        assert answers(supervisor, 2) == {5}
+
+
 @pytest.mark.parametrize(
     ("spoil", "text"),
     [

@@ -11,6 +11,7 @@ from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
 from oarlock._protocol.agent import LAPSE_S, label_of
 from oarlock._protocol.records import NOTE, Note, RecordStatus
+from oarlock._protocol.timing import now_s
 
 MAX_NOTES = 4096
 """Past this, the service that was heard from longest ago is forgotten."""
@@ -19,7 +20,8 @@ MAX_NOTES = 4096
 class RecordNotes:
     def __init__(self, loop: Loop, cache: ShardCache, reservations: Reservations) -> None:
         self._loop, self._cache, self._reservations = loop, cache, reservations
-        self._by_name: dict[str, Note] = {}
+        self._by_name: dict[str, tuple[Note, float]] = {}
+        """With when each came."""
 
     def admit(self, _: Hello) -> Admission:
         return Answer(), self._open
@@ -34,12 +36,12 @@ class RecordNotes:
         self._loop.after(LAPSE_S, connection.close)
 
     def _take(self, note: Note) -> None:
-        last = self._by_name.pop(note.name, note)
-        if not note.record:
+        last, _ = self._by_name.pop(note.name, (note, 0))
+        if not note.sender:
             self._reservations.let_go_of_kept(label_of(note.name))
         else:
-            is_late = last.record == note.record and last.serial > note.serial
-            note = self._by_name[note.name] = last if is_late else note
+            note = last if last.sender == note.sender and last.serial > note.serial else note
+            self._by_name[note.name] = note, now_s()
         self._cache.change_pins(note.name, dict.fromkeys(note.shards, True))
         if len(self._by_name) > MAX_NOTES:
             self._take(Note(next(iter(self._by_name))))
@@ -48,7 +50,7 @@ class RecordNotes:
         slots = self._reservations.kept
         return [
             RecordStatus(
-                name, note.serial, note.version, self._cache.bytes_of(note.shards), slots[label_of(name)]
+                name, now_s() - at, note.version, self._cache.bytes_of(note.shards), slots[label_of(name)]
             )
-            for name, note in self._by_name.items()
+            for name, (note, at) in self._by_name.items()
         ]

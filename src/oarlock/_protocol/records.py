@@ -17,9 +17,10 @@ _CLAIMS = "record of "
 
 class Note(Struct):
     name: str
-    record: str = ""
-    """Its id. With none, the agent lets go of all that it keeps for the name."""
+    sender: str = ""
+    """With none, the agent lets go of all that it keeps for the name."""
     serial: int = 0
+    """Orders only one sender's notes, since a record may have been put back from a backup."""
     version: str = ""
     shards: list[str] = []
     """Those that the record pins."""
@@ -29,7 +30,8 @@ class RecordStatus(Struct):
     """It is a part of `HostStatus`, and so only ever grows."""
 
     name: str
-    serial: int
+    age_s: float
+    """Of the note."""
     version: str
     kept_bytes: int = 0
     kept_slots: int = 0

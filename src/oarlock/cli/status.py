@@ -131,8 +131,8 @@ def query_fleet(hosts: Sequence[str], secret: bytes) -> Fleet:
 
 def _joined(records: list[RecordStatus]) -> list[RecordStatus]:
     whole: dict[str, RecordStatus] = {}
-    for each in sorted(records, key=lambda each: (each.name, -each.serial)):
-        total = whole.setdefault(each.name, RecordStatus(each.name, each.serial, each.version))
+    for each in sorted(records, key=lambda each: (each.name, each.age_s)):
+        total = whole.setdefault(each.name, RecordStatus(each.name, each.age_s, each.version))
         total.kept_bytes += each.kept_bytes
         total.kept_slots += each.kept_slots
     return [*whole.values()]

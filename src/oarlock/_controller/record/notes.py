@@ -27,8 +27,8 @@ _LOOK_S, _REDIAL_S, _MOST_DIALS = 0.002, 1.0, 8
 class Notes:
     """Any thread may call it. The work is done on the holds client's thread."""
 
-    def __init__(self) -> None:
-        self._note = Note("")
+    def __init__(self, sender: str) -> None:
+        self._note, self._sender = Note(""), sender
         self.hosts: dict[str, None] = {}
         """Those that this program has used."""
         self._unanswered: set[object] = set()
@@ -43,8 +43,8 @@ class Notes:
 
         def tell() -> None:
             if is_new := record.serial > self._note.serial:
-                self._note = Note(record.name, record.id, record.serial, record.version, shards)
-            for host in {*self.hosts, *record.hosts} if is_new else named if self._note.record else ():
+                self._note = Note(record.name, self._sender, record.serial, record.version, shards)
+            for host in {*self.hosts, *record.hosts} if is_new else named if self._note.sender else ():
                 self._dial(host, secret, self._note)
             self._unanswered.discard(tell)
 

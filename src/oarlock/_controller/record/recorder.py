@@ -86,7 +86,8 @@ class Recorder:
             if not self._book.store.is_shared:
                 self._book.read()
             undo.pop_all()
-        self._programs, self._notes = Programs(self._book, builder.is_local), Notes()
+        self._programs = Programs(self._book, builder.is_local)
+        self._notes = Notes(self._programs.id)
         self._serving = Serving(name, roster, builder, scheduler)
         self._calls: deque[tuple[Waiter[Any], Entry]] = deque()
         self._news: queue.SimpleQueue[None] = queue.SimpleQueue()
@@ -95,6 +96,9 @@ class Recorder:
         self._is_open = self.has_stopped = False
         self._layouts: list[tuple[Node, ...]] = []
         self._replacing: tuple[int, Entry, Waiter[Any]] | None = None
+        self.left_out: dict[Update, str] = {}
+        """With why. Sessions go without them to prove a change, and never serve. Or two such updates would
+        each keep the other from being replaced."""
         self._recorded_hosts: set[str] = set()
         self._releases: dict[str, list[Future[bool]]] = {}
         self._retry: tuple[int, float, float] = 0, 0, 0
@@ -174,6 +178,9 @@ class Recorder:
             with self._book.lock:
                 if version not in files:
                     self._record_files(version)
+        if (turn := self._replacing) and turn[0] == version:
+            for why in self.left_out.values():
+                raise Refused(why)
         least = self._programs.least if self._book.store.is_shared else Record("", "")
         update = replica.update or replica.awaits
         serial = (update.serial or math.inf) if update else 0
@@ -187,7 +194,7 @@ class Recorder:
                 return record
             if not (self._has_turn(record, turn[1]) and turn[2].is_waiting if turn else not record.files):
                 return record
-            updates = tuple(replace(each, pins=pins[each.serial]) for each in record.updates)
+            updates = tuple(replace(each, pins=pins[each.serial] or each.pins) for each in record.updates)
             attempted[:] = (serial := record.serial + 1), pins[0]
             own_turn = None if turn else record.turn
             return replace(record, serial=serial, files=serial, pins=pins[0], updates=updates, turn=own_turn)
@@ -210,7 +217,7 @@ class Recorder:
 
     # For the thread that first runs an update.
 
-    def _record_update(self, update: Update, entry: Entry) -> None:
+    def _record_update(self, update: Update, entry: Entry, left_out: list[str]) -> None:
         def edit(record: Record) -> Record:
             if any(each.id == entry.id for each in record.updates):
                 return record
@@ -237,6 +244,8 @@ class Recorder:
             record = self._book.change(edit)
             update.serial = next(each.serial for each in record.updates if each.id == entry.id)
         self._tell_hosts(record)
+        if left_out:
+            raise Refused(left_out[0])
 
     def _has_turn(self, record: Record, entry: Entry) -> bool:
         return bool(record.turn and record.turn.entry.id == entry.id)
@@ -378,9 +387,11 @@ class Recorder:
                 return update.serial if update else self._serving.files.get(own.version, 0)
 
         try:
+            if not self._roster.serving and (update or not self._live_others()):
+                self.left_out = self._serving.unrunnable(base, update)
             if update:
                 RecordsClaim.of(update).secure(saves_of(entry))
-                update.record = partial(self._record_update, update, entry)
+                update.record = partial(self._record_update, update, entry, [*self.left_out.values()])
             else:
                 own.version = next(self._scheduler.versions)
                 self._replacing = own.version, entry, call
@@ -393,7 +404,7 @@ class Recorder:
                 error.add_note(_RECORDED)
             raise
         finally:
-            self._replacing = None
+            self._replacing, self.left_out = None, {}
             if update and not serial():
                 self._undo(update, entry)
         if replica:
