@@ -1,5 +1,6 @@
 """Property tests of how values become bytes, with no processes involved."""
 
+import marshal
 import operator
 
 import ml_dtypes
@@ -184,3 +185,17 @@ def test_a_long_pickle_reports_progress_at_both_ends():
     block = Serialized(value, on_progress=lambda: reports.append("out")).whole()
     assert load(block, lambda: reports.append("in")) == value
     assert min(reports.count("out"), reports.count("in")) >= len(block) // (128 << 10)
+
+
+@thorough
+@given(
+    st.lists(
+        st.integers(-(2**31) - 2, 2**31 + 1) | st.sampled_from([None, True, 0.5, "", b"iiiii"]), max_size=14
+    )
+)
+def test_small_arguments_arrive_as_they_were_and_never_in_part(values):
+    whole = marshal.dumps(tuple(values), 2)
+    assert repr(flat.unmarshal_flat(whole)) == repr(tuple(values))
+    for size_bytes in range(len(whole)):
+        with pytest.raises((EOFError, ValueError)):
+            flat.unmarshal_flat(whole[:size_bytes])
