@@ -38,3 +38,11 @@ Each answer in a handshake now counts as progress, for the source and for the do
 - There is a cost. A host that is too slow for both limits can now delay `Unavailable` beyond 10 s, as in the last row. It is talking for all that time, like one that sends wrong bytes slowly.
 
 The seed, its limits and its checks are unchanged. With the fix it passed a replay in 97 s, on less loaded cores, which proves little about the cause. Under the first load, it would still run out of time.
+
+## Slow, and then stalled
+
+A proxy delayed each of a holder's answers by 0.5 to 1.5 s, and then stalled, in the first chunk or after four answers. With a second holder, every restore succeeded within 0.7 s. With none, `Unavailable` took 6 to 15 s.
+Only the second attempt's dial had been cut short. Its later steps each had 2 s more, and the search between attempts had no limit.
+
+One clock now runs from the call, without its wait in line, and starts again with each chunk. At 8.5 s, a host that was slow to fail once must be sending a chunk, with no pause of 0.5 s. At 9.25 s, a search with no usable holder ends.
+All 24 cases then took 6.5 to 9.4 s. A first attempt is never hurried, since a host that is only slow must cost only time.

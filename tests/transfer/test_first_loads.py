@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import itertools
 import os
 import threading
 import time
@@ -27,7 +28,9 @@ from oarlock._controller.transfer import (
 )
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._os.file_marks import has_mark, open_marked
+from oarlock._protocol.shard_cache import digest_of
 from oarlock._protocol.timing import LINK_SILENCE_S
+from oarlock._protocol.transfer import ShardRequest
 from oarlock._worker import survey
 from tests.support.fleet import until
 from tests.support.proxy import proxied_session
@@ -307,6 +310,32 @@ def test_a_replica_that_waits_for_a_plan_has_it_hashed_ahead(fleet, file, monkey
         until(lambda: supervisor.serving == 2, 60)
 
 
+@pytest.mark.parametrize("lengths", [[2 * MIB] * 6, [1, 0, 5 * MIB + 3, 700_001, 0, 4 * MIB], [30_011] * 400])
+def test_batches_have_each_chunk_and_then_its_digest_if_that_was_unknown(tmp_path, lengths):
+    save_file(
+        {f"w{at}": noise(MIB * 6)[:n] + at % 9 for at, n in enumerate(lengths)},
+        tmp_path / "model.safetensors",
+    )
+    [(take, _)] = checkpoints.shares_of(tmp_path, None, [0])
+    whole = (share := take()).read(0, share.size_bytes)
+    chunks = [whole[at : at + 2 * MIB] for at in range(0, len(whole), 2 * MIB)]
+    right = [digest_of([each]) for each in chunks]
+    known = [each * (at % 3 == 0) for at, each in enumerate(right)]
+    request = ShardRequest(None, None, [*range(1, len(chunks))], known[1:])
+    expected = [bytes(chunks[at]) + right[at] * (not known[at]) for at in request.chunks]
+    assert b"".join(itertools.chain(*share.batches(request, known))) == b"".join(expected)
+    assert known == right
+
+
+@pytest.mark.parametrize("block", [1, 2047, 2048, 2049, 4998])
+def test_a_scan_finds_zeroed_blocks_at_the_edges_of_its_steps(tmp_path, block):
+    data = np.ones((5000, 4096), "uint8")
+    data[block] = 0
+    (path := tmp_path / "file").write_bytes(data.tobytes() + b"tail")
+    found = [run for scan in file_scans.scans_for_zeros(path, 0, data.size + 4) for run in scan.run(bool)]
+    assert found == [(block * 4096, (block + 1) * 4096)]
+
+
 def test_two_readings_of_a_chunk_must_agree():
     digests = [b""]
     assert shard_names.learn_digest(digests, 0, [b"a", b"b"]) == shard_names.learn_digest(digests, 0, [b"ab"])
@@ -333,6 +362,7 @@ def in_mid_run(session, monkeypatch):
     session.call(lack_the_folder).gather()
     monkeypatch.setattr(courier, "usable_cores", lambda: 1)
     monkeypatch.setattr(courier, "_BRIEF_S", 1e6)
+    monkeypatch.setattr(shard_names, "_BATCH_CHUNKS", 1)
     monkeypatch.setattr(Exchange, "start", start_long)
     monkeypatch.setattr(shard_names.CheckpointShare, "pieces", act_and_read)
     yield partial(actions.__setitem__, None)

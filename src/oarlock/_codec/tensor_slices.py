@@ -24,9 +24,9 @@ from oarlock._compat.finalizers import native_method
 from oarlock._native import read_runs
 from oarlock._os.limits import exhaustion
 
-_ROOM_BYTES = (2 << 20) + 64
-"""For a chunk, and the items that it cuts."""
-_spares = WeakValueDictionary[None, deque[np.ndarray]]()
+_LEAST_ROOM_BYTES, _MOST_ROOM_BYTES, _CUT_ITEMS_BYTES = 256 << 10, 8 << 20, 64
+_spares = WeakValueDictionary[int, deque[np.ndarray]]()
+"""By size, which is a power of two."""
 
 
 class FileVersion(Struct, frozen=True, array_like=True):
@@ -71,13 +71,13 @@ class _Loan:
 
 def _room(size_bytes: int) -> np.ndarray:
     """Threads that each allocate and free a chunk at a time would queue for the GIL and the address space."""
-    if not _ROOM_BYTES // 8 <= size_bytes <= _ROOM_BYTES:
+    if not _LEAST_ROOM_BYTES <= size_bytes - _CUT_ITEMS_BYTES <= _MOST_ROOM_BYTES:
         return np.empty(size_bytes, np.uint8)
-    spares = _spares.setdefault(None, deque())
+    spares = _spares.setdefault(room_bytes := 1 << (size_bytes - _CUT_ITEMS_BYTES - 1).bit_length(), deque())
     try:
         room = spares.pop()
     except IndexError:
-        room = np.empty(_ROOM_BYTES, np.uint8)
+        room = np.empty(room_bytes + _CUT_ITEMS_BYTES, np.uint8)
     return np.asarray(_Loan(spares, room))[:size_bytes]
 
 

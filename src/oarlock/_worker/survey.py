@@ -100,7 +100,7 @@ class Survey:
         remaining, silence, running = deque(jobs), Silence(), list[threading.Thread]()
 
         def work() -> None:
-            with contextlib.suppress(IndexError, OSError, MemoryError, ChannelError):
+            with contextlib.suppress(IndexError, OSError, ValueError, MemoryError, ChannelError):
                 while True:
                     remaining.popleft()()
 

@@ -4,7 +4,7 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
-enum { MAX_BUFFERS = 1024, GAP_BYTES = 2048 }; /* Reading a shorter gap is quicker than another call. */
+enum { MAX_BUFFERS = 1024, GAP_BYTES = 4096 }; /* Reading a shorter gap is quicker than another call. */
 typedef struct {
     uint64_t start, size;
 } Run;

@@ -66,12 +66,18 @@ class DamageCheck:
                 self._stop_if_abandoned()
                 time.sleep(_WAIT_S)
             self._find(scan)
+            (left := unmade[real := os.fsdecode(scan.encoded_path)]).remove(scan)
+            if not left and unmade.pop(real, None) is not None:  # Now, while the file is in the cache.
+                self._judge(real)
 
         while not self._has_passed:
             try:
                 due = {scan: self._bytes_before(scan) for scan in self.scans()}
+                unmade = {real: set[Scan]() for real in self._by_file}
+                for scan in due:
+                    unmade[os.fsdecode(scan.encoded_path)].add(scan)
                 self._for_each(sorted(due, key=due.__getitem__), find_when_due)
-                self._for_each([*self._by_file], self._judge)
+                self._for_each([*unmade], self._judge)
                 self._has_passed = not self._forget_moved_links()
             except (OSError, ValueError):
                 if self._is_abandoned or not self._forget_moved_links():

@@ -24,7 +24,7 @@ from oarlock._controller.transfer.jobs import Batch, Job, Jobs
 from oarlock._controller.transfer.routes import Send, Target, Value
 from oarlock._controller.transfer.sender import Exchange
 from oarlock._controller.transfer.serving_detector import Serving
-from oarlock._controller.transfer.shard_names import CheckpointShare, learn_digest
+from oarlock._controller.transfer.shard_names import CheckpointShare
 from oarlock._controller.transfer.turns import Turns
 from oarlock._health.bulk_work import BULK_BYTES
 from oarlock._os.cpu_limits import usable_cores
@@ -180,7 +180,7 @@ class Courier:
             threads = 1 if short else max(len(sends), math.isqrt(2 * chunks))
             threads, longest = min(threads, cores), _NEAR_RUN_CHUNKS
         if any(send.targets[0].value.is_lazy for send in sends):
-            threads = min(threads, self._copying_senders)  # Each holds copies of two chunks.
+            threads = min(threads, self._copying_senders)  # Each holds copies of a few chunks.
         if (first := sends[0].targets[0].value).pushes > 1:
             threads = min(threads, 2 * self._senders(first))
         longest = min(longest, -(-chunks // threads))
@@ -259,11 +259,9 @@ class Courier:
             batches = (serialized.pieces(*chunk_bounds(serialized.size_bytes, *each)) for each in spans)
             return self.start(target, request, batches, hear)
 
-        def read(index: int, digest: bytes) -> list[Any]:
-            pieces = serialized.pieces(*chunk_bounds(serialized.size_bytes, index))
-            return pieces if digest else [*pieces, learn_digest(target.value.digests, index, pieces)]
-
-        reads = self._means.file_reads.ahead(self.jobs.check, map(read, run, request.digests))
+        reads = self._means.file_reads.ahead(
+            self.jobs.check, serialized.batches(request, target.value.digests)
+        )
         with contextlib.closing(reads):
             return self.start(target, request, reads, hear)
 

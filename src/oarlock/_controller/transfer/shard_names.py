@@ -17,9 +17,12 @@ from msgspec.structs import replace
 from oarlock._codec.tensor_slices import FileVersion, TensorSlice, lazy_arrays
 from oarlock._codec.values import Serialized
 from oarlock._controller.transfer.checkpoint_damage import DamageCheck
-from oarlock._protocol.shard_cache import chunk_bounds, chunk_count, digest_of, name_of
+from oarlock._protocol.shard_cache import CHUNK_BYTES, chunk_bounds, chunk_count, digest_of, name_of
+from oarlock._protocol.transfer import ShardRequest
 
 _FEW_PIECES, _LAZY_RUN_CHUNKS = 64, 8
+_BATCH_CHUNKS = 4
+"""Read and sent together. Each hand-over of the GIL waits for a thread to wake, and those set the pace."""
 LARGE_LOAD_BYTES = 64 << 20
 """A smaller checkpoint is checked and hashed before any of it is sent."""
 
@@ -90,6 +93,29 @@ class CheckpointShare(Serialized):
 
     def pieces(self, start: int, stop: int) -> list[Any]:
         return [memoryview(self._whole)[start:stop]] if self._whole else super().pieces(start, stop)
+
+    def batches(self, request: ShardRequest, digests: list[bytes]) -> Iterator[list[Any]]:
+        """What follows a `FromController` request. It adds to `digests` those that it has to make."""
+        for at in range(0, len(request.chunks), _BATCH_CHUNKS):
+            known, batch = request.digests[at : at + _BATCH_CHUNKS], list[Any]()
+            pieces = self.pieces(*chunk_bounds(self.size_bytes, first := request.chunks[at], len(known)))
+            for index, (chunk, digest) in enumerate(zip(_by_chunk(pieces), known, strict=True), first):
+                batch += chunk if digest else [*chunk, learn_digest(digests, index, chunk)]
+            yield batch
+
+
+def _by_chunk(pieces: list[Any]) -> Iterator[list[memoryview]]:
+    chunk, room_bytes = [], CHUNK_BYTES
+    for piece in pieces:
+        rest = memoryview(piece)
+        while rest:
+            chunk.append(rest[:room_bytes])
+            rest, room_bytes = rest[room_bytes:], room_bytes - len(chunk[-1])
+            if not room_bytes:
+                yield chunk
+                chunk, room_bytes = [], CHUNK_BYTES
+    if chunk:
+        yield chunk
 
 
 def learn_digest(digests: list[bytes], index: int, pieces: list[Any]) -> bytes:
