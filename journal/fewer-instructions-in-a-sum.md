@@ -87,3 +87,22 @@ With those two, and a millisecond for a step's way out and back, we estimate 140
 On shared cores we take twice its time. A large sum there is the cipher, packing, and checksums over 3 MB for each core. A small one is four cold interpreters.
 
 One lever remains, and it is not ours. OpenSSL has wide AES-GCM only for AVX-512, where it is 2.7 times as quick on the same Zen 4. With 256-bit code we would expect a large sum on Zen 3 to be 5% quicker with a core each, and 9% on shared cores.
+
+## Where that leaves `serve`
+
+469461b6, 44ee990c and Intel MPI took three turns on one machine, with rewritten inputs. 44ee990c also has other work on a step's way out and back. ∞ means that steps failed.
+In the first turn the cores waited 29 s for their host under the old code, and 34 s under the other two. In the later turns it was under 3.
+
+| | 469461b6, 15 s | 44ee990c | Intel MPI |
+|---|---|---|---|
+| **2 × 8 cores,** 30 s: p99, ms | ∞, 24.4, 24.2 | 1,964, 22.7, 23.0 | 22.1, 21.8, 22.7 |
+| … p50, ms | 259, 9.1, 9.1 | 45, 7.9, 8.0 | 8.7, 8.6, 8.5 |
+| … steps a second | 15, 102, 105 | 109, 119, 117 | 115, 117, 114 |
+| … cores | 16.3 | 16.3 | 17 |
+| **2 × 2 cores,** 12 s: p99, ms | | 49.6, 49.1, 51.7 | ∞ |
+| … steps a second | | 73, 71, 70 | 44, 56, 43 |
+| … cores | | 2.4 | 4.9 |
+| **8 × 4 cores,** 64 workers, one run of 3 s: p99, ms; steps a second | | 538; 25 | ∞; 20 |
+
+Intel MPI had one setting in each layout, and ran the second for only 2 s. On a quiet machine we are now level with it with a core each, and 1.3 to 1.7 times as quick on shared cores. No target is met.
+We cannot say whether the stolen time of the first turn fell only on our run, or Intel MPI bore it better. The bare C has two hosts only, so 64 workers have no measured limit.
