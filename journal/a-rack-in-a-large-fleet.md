@@ -101,5 +101,6 @@ This has not met real machines. Where every host is robbed, a search makes a who
 ## Open
 
 - A recovery cannot take the slots of another program's move.
-- A search for slots begins only after the verdict, 5 s after the loss. With a wide session's search of 2 to 3 s and its set-up, 10 s will be missed for 256 workers.
+- Struck sessions had new workers 3 to 5.5 s after the loss, and took about 5 s more to push shards and restore. A generation's first restore took a median of 1.3 s after a move, and its second 0.2. A worker's first save imports 23 modules, in about 20 ms, which may be part of that.
+- A restore that has not found every part in 1.25 s begins to ask the whole fleet. We have not seen what that costs among 5,000 overloaded hosts.
 - These machines cannot show "no move": a sixth of them really are slow. That needs cores that are not shared.
