@@ -8,11 +8,15 @@ import pytest
 
 import oarlock
 from oarlock._collectives.context import current
+from oarlock._controller.placement.connectors import Connector
 from oarlock._health.status_table import IS_STOLEN
 from oarlock._host import cpu_load
+from oarlock._io.handshake import Hello
+from oarlock._io.secret import load_secret
 from oarlock._os.cpu_limits import Quota
+from oarlock._protocol.agent import HOST_STATUS
 from oarlock._queues.memory import Load
-from tests.support.fleet import until
+from tests.support.fleet import agent, until
 
 LIGHT, CROWDED, STOLEN = Load
 
@@ -129,3 +133,22 @@ def test_an_agent_remembers_a_theft_of_busy_cores_until_they_are_busy_without_or
     assert not is_robbed_after(10, 10, 8) and not is_robbed_after(10, 60, 12)
     assert is_robbed_after(2, 80, 40) and is_robbed_after(100, 2, 0) and not is_robbed_after(50, 2, 0)
     assert is_robbed_after(2, 80, 40) and not is_robbed_after(1, 80, 0)
+
+
+@pytest.mark.usefixtures("patient_placement")
+def test_a_session_passes_over_a_robbed_agent_that_it_would_fit_best(tmp_path, monkeypatch):
+    def is_robbed():
+        (connector := Connector(robbed.host, load_secret())).query(Hello("status"), HOST_STATUS, 30)
+        return connector.is_robbed
+
+    (tmp_path / "sitecustomize.py").write_text(
+        "import itertools, oarlock._host.cpu_load as load\n"
+        "load._read_ticks = (load._Ticks(100 * n, 0, 60 * n) for n in itertools.count(1)).__next__\n"
+        "load.Theft.PERIOD_S = 0.05"
+    )
+    with agent("--slots", "2") as sound:
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        with agent("--slots", "1") as robbed:
+            until(is_robbed, 60)
+            with oarlock.Session(1, hosts=[robbed.host, sound.host]) as session:
+                assert session.members[0].host == sound.host
