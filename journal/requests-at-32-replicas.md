@@ -29,11 +29,11 @@ With 32 replicas on the quiet host, a request's CPU went from 285 to 209 us, and
 
 ## What is left
 
-A request with 32 replicas, on the quiet host. All but the second and last rows need the GIL, so they add up to the rate.
+A request with 32 replicas and a depth of 2, on the quiet host. All but the second and last rows need the GIL, so they add up to the rate.
 
 | Thread | us | Its floor |
 |---|---|---|
-| The event loop | 115 | 1,675 bytecodes, down from about 2,500: 370 in `use`, 430 in the step, 470 in `get`, and 260 in asyncio and the client. An empty request of that shape takes 3 us, on a quicker machine. |
+| The event loop | 115 | 1,675 bytecodes, down from about 2,500: 370 in `use`, 570 in the step, 470 in `get`, and 260 in asyncio and the client. An empty request of that shape takes 3 us, on a quicker machine. |
 | Parcels | 40 | One write for each request or two |
 | I/O | 33 | Nearly half is the kernel and TLS. Timers take about a quarter. |
 | The supervisor, output and leases | 16 | A tenth of a core, whatever the rate |
