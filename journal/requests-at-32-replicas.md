@@ -27,6 +27,17 @@ We knew by holding each link's writes until the event loop's turn had ended, and
 With 32 replicas on the quiet host, a request's CPU went from 285 to 209 us, and the p99 from 30 to 20 ms. With a depth of 2, one replica carried 2,065 a second and 32 carried 6,116.
 "After" includes native settling of replies, which came the same day.
 
+**Each change by itself,** in 14 turns of 0.6 s on a crowded machine, with 8 replicas on two cores and the controller on two. Each figure is a median, with its range.
+
+| | Requests a second | The event loop's us |
+|---|---|---|
+| All | 7,090 (1,230 to 13,420) | 80 (55 to 160) |
+| No parcels | 7,070 (1,380 to 11,770) | 103 (70 to 156) |
+| Steps through the general Python | 4,590 (2,200 to 13,300) | 102 (58 to 124) |
+| The event loop woken by a descriptor of our own, which is not kept | 6,440 (2,640 to 11,570) | 85 (63 to 103) |
+
+So parcels gain nothing where their thread has no core to spare.
+
 ## What is left
 
 A request with 32 replicas and a depth of 2, on the quiet host. All but the second and last rows need the GIL, so they add up to the rate.
@@ -39,11 +50,10 @@ A request with 32 replicas and a depth of 2, on the quiet host. All but the seco
 | The supervisor, output and leases | 16 | A tenth of a core, whatever the rate |
 | Heartbeats | 5 | |
 
-The profile is flat: no function of ours has a tenth of the bytecodes. We estimate that each of these would gain 4 to 9%, and all together about 9,000 a second. None is built.
+The profile is flat: no function of ours has a tenth of the bytecodes. We estimate that each of these would gain 4 to 9%, and all together under 9,000 a second. None is built.
 
 - Reading and decrypting on the parcels' thread, while the event loop has the GIL.
 - A native `get` up to its wait, a native end of a step, and a native `use`.
-- Waking the event loop through a descriptor of our own. asyncio's gives up the GIL three times a turn.
 - One thread for all sessions' leases, and one for their output. A finalizer that blocked it would then cost every session its slots, so it needs [the I/O thread's watcher](one-thread-for-io.md).
 
 **Threads** lose most to the GIL's moves between cores. Before these changes, pinning the whole controller to one core took them from about 4,050 to 6,500 a second with one replica, and from 2,250 to 3,600 with 32. A library cannot do that to its program.
