@@ -104,4 +104,13 @@ It stays because it only removes waits, and the gain by itself is not known. The
 - **An expert layer's way back exchanges counts that it already knows.** `alltoallv` has no way to take them, and MPI's has.
 - **Dense, large parts still link every pair,** at the old price for the first such call. The model does not count that price. Envoys that worked in chunks would need no direct way among many hosts.
 - **`allgather` and the data of `allgatherv`** still take a link from each member to each host.
-- The constants have not met a real network. `benchmarks/experts_on_peers.py` has the step for gloo too, but that half has never been run.
+- The constants have not met a real network.
+
+## Beside gloo, and what limits the expert step
+
+`benchmarks/experts_beside_peers.py`, with 64 workers on 4 cores of a busy machine, and three seeds. Steps took 50, 68 and 60 ms here; 61, 51 and 62 under Intel MPI, pinned; and 302, 365 and 320 under gloo.
+There, 144 workers took 573 ms, and a session of 256 ended with `StoreLost`: 64 workers to a core, beside other work, left its store no time.
+
+Twice Intel's speed at 2 KiB means 3.9 ms, or under 2 ms of a core for each of the two workers on it. A worker took 3.2 ms a step, yields included, and 0.9 ms with tokens of 64 bytes.
+A profile of 32 workers, which includes the untimed routing and checks, has no one cause: Python 27%, yielding 15%, the sockets' calls 9%, checksums 7%, copies 6%, page faults 2% and AES 2%.
+Dropping the envoy's sort would save one of five copies, and taking known counts one of four exchanges. By that profile neither, nor both, would halve the step, so neither was built.
