@@ -43,3 +43,39 @@ Both can still look, and then both stop it, which cost a shadow in one run of fi
 | Nothing gives way | 92 | 975 | 83 |
 | `SCHED_IDLE` | 83 | 134 | 52 |
 | Held | 57 | 78 | 51 |
+
+The next runs are from a quiet virtual machine of 32 cores: 16 workers on two hosts of 8, TLS, shards of 128 MiB and 30 s. They alternated. The first two rows are from an older commit, which lacks other speed work.
+
+| | Quiet p99, ms | The run's p99 | Kill to next step | The next shadow is ready after, s |
+|---|---|---|---|---|
+| Nothing gives way; one run | 37 | 110 | 65 | 5.7 |
+| `SCHED_IDLE`; one run | 51 | 375 | 50 | 15.0 |
+| **Held** | 35, 28, 37 | 52, 49, 47 | 67, 55, 61 | 7.5, 7.8, 8.0 |
+
+So `SCHED_IDLE` was worse than nothing, for both sides. We had expected doing nothing to cost over a second, as it did before workers kept their cores between steps. We did not find out why it no longer does.
+Holding costs the set-up 2 s. The worst steps that remain, of 70 to 96 ms, come 0.2 to 0.4 s after the kill, when the next shadow's relay and workers are forked.
+
+## Where a recovery's time goes
+
+Timers around the controller's calls, in ms from the kill. The last two columns have 16 shards of 1 GiB on four hosts of 5 cores, and are one run each.
+
+| Ends at | A shadow, the three runs above | A shadow | None |
+|---|---|---|---|
+| The controller has the verdict | 10, 8, 18 | 32 | 9 |
+| The shadow has its seat | 12, 10, 19 | 34 | |
+| The old workers have gone | 92, 97, 155 | 410 | 58 |
+| The templates have been checked | | | 83 |
+| The first relay and its store answer | | | 129 |
+| The other relays do | | | 193 |
+| All workers have joined | | | 226 |
+| They have checked their kept shards | | | 510 |
+| The warm-up of 3 s and two steps are over | | | 3,707 |
+| The next correct step | 67, 55, 61 | 118 at most | 3,770 |
+
+With a shadow, most of the wait is the load's own: the kill meets a step, and the next is due 40 ms later. The 0.22 s that we had set out to cut did not appear again, even where nothing gave way.
+At full size the three steps after the kill took 78 to 87 ms each. The likely cause is the kernel unmapping the old workers' shards, which no signal can hold.
+
+With none, the runtime's part is 0.51 s, and the start is 0.23 of that. Starting beside the old workers' exit would gain 46 ms, and was not built: a preload or a set-up may need their ports, locks or GPU.
+The check of kept shards [grows with their size](pins-that-do-not-hash.md#what-still-grows-with-the-size), so shards of over about 2.5 GiB would miss the target of the warm-up and 1 s.
+
+After a host went silent, on three shared cores, the rescue began at 1.07 s and its set-up at 1.4 to 1.5. Of that, 0.4 s is the wait for the silence to be steady. It stayed, since a rescue drops the shadow and moves whole shards.
