@@ -70,7 +70,7 @@ Timers around the controller's calls, in ms from the kill. The last two columns 
 | All workers have joined | | | 226 |
 | They have checked their kept shards | | | 510 |
 | The warm-up of 3 s and two steps are over | | | 3,707 |
-| The next correct step | 67, 55, 61 | 118 at most | 3,770 |
+| The next correct step | 67, 55, 61 | About 120 at most | 3,770 |
 
 With a shadow, most of the wait is the load's own: the kill meets a step, and the next is due 40 ms later. The 0.22 s that we had set out to cut did not appear again, even where nothing gave way.
 At full size the three steps after the kill took 78 to 87 ms each. The likely cause is the kernel unmapping the old workers' shards, which no signal can hold.
