@@ -23,6 +23,9 @@ starved there got the usual policy for a quarter of a second at a time, and each
 The agent passes the replica's status table to the shadow's relay. That relay has little else to do, is never stopped, and its workers get `SIGCONT` if it dies. So the replica's own
 path gains no instruction. While some process below it is busy and the cores would not do for both, it looks at the table every millisecond. Otherwise it reads its processes' clocks 20 times a second.
 
+The cores do not do if the machine's runnable threads and the replica's workers together exceed them. In a container that errs towards holding, which costs only the set-up's time.
+The first version counted only the two sessions, so it held nothing where a neighbour had the other cores, as on simulated hosts. The figures below are from that version, in layouts where both hold.
+
 A *step* is a collective, or a stretch of being awake that lasts from one look to the next. Being awake alone would stop and continue the shadow for each batch of small commands.
 
 A hold lasts at most 0.25 s, so heartbeats stay well within the 0.75 s of suspicion. It takes at most two thirds of the time, so a replica that never rests slows a set-up about sixfold, and loses a sixth of its cores meanwhile.

@@ -99,6 +99,20 @@ def test_a_shadow_is_held_during_steps_until_it_serves(pair, work):
         os.kill(pid, signal.SIGKILL)
 
 
+def test_a_shadow_is_held_where_a_neighbour_takes_the_spare_core():
+    cores = sorted(os.sched_getaffinity(0))[-2:]
+    with (
+        agent("--slots", "2", preexec_fn=lambda: os.sched_setaffinity(0, cores)) as host,
+        oarlock.Supervisor(Model, 1, hosts=[host.host], shadow=True, on_failure=id) as supervisor,
+        oarlock.Session(1, hosts=[host.host]) as neighbour,
+    ):
+        shadow = shadow_of(supervisor, model := serving(supervisor))
+        neighbour.call(busy_thread).get()
+        pid = start(shadow, busy_thread)
+        with stepping(model):
+            until(lambda: is_ever_held(pid), 60)
+
+
 def test_a_shadow_is_let_go_when_it_takes_over_from_a_worker_that_froze_in_a_step(pair):
     supervisor, model, shadow = pair
     pid = start(shadow, busy_thread)

@@ -8,12 +8,13 @@ middle of a step. journal/holding-a-shadow.md has the measurements.
 from __future__ import annotations
 
 import contextlib
+import math
 import os
 import signal
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
 
-from oarlock._health.status_table import AWAKE_NS, ENDED, IN_COLLECTIVE, PID, STREAMS, StatusTable
+from oarlock._health.status_table import AWAKE_NS, ENDED, IN_COLLECTIVE, STREAMS, StatusTable
 from oarlock._host.processes import is_stopped
 from oarlock._io.loop import Loop
 from oarlock._os.marks import cpu_ns
@@ -26,25 +27,18 @@ _SEARCH_S, _LONGEST_SEARCH_GAP_S = 0.1, 2.0
 """Between searches for new processes, which take far longer than a measurement."""
 _BUSY_CORES = 0.05
 """For one process. Heartbeats take far less."""
-_STAYS_BUSY_S = 0.25
+_STAYS_BUSY_S, _STAYS_CROWDED_S = 0.25, 1.0
 _LONGEST_HOLD_S = PING_S
 _HELD_PER_FREE = 2
 """So a replica that never rests still leaves a third of the time."""
 _MOST_OF_AN_EXIT_S = KILL_AFTER_S / 2
 
 
-class _Usage:
-    """How many cores each of some processes has used, from one reading to the next."""
-
-    def __init__(self) -> None:
-        self._ran_ns: dict[int, int] = {}
-
-    def read(self, pids: Iterable[int], elapsed_s: float) -> dict[int, float]:
-        before, self._ran_ns = self._ran_ns, {}
-        for pid in pids:
-            with contextlib.suppress(OSError):
-                self._ran_ns[pid] = cpu_ns(pid)
-        return {pid: (ns - before.get(pid, 0)) / 1e9 / elapsed_s for pid, ns in self._ran_ns.items()}
+def _others_runnable() -> float:
+    """The whole machine's threads, since other sessions may share these cores."""
+    with contextlib.suppress(OSError):
+        return int(Path("/proc/loadavg").read_bytes().split()[3].partition(b"/")[0]) - 1
+    return math.inf
 
 
 def _is_stopped_twice(pid: int) -> bool:
@@ -59,12 +53,12 @@ class GivingWay:
         """`processes()` gives all that may be held."""
         self._loop, self._table, self._processes = loop, table, processes
         self._replica: StatusTable | None = None
-        self._own, self._theirs = _Usage(), _Usage()
+        self._ran_ns: dict[int, int] = {}
         self._busy_until: dict[int, float] = {}
-        self._has_room, self._is_looking = False, False
+        self._crowded_until, self._is_looking = 0.0, False
         self._held: list[int] = []
         self._awake: list[int] = []
-        self._looked_at = self._measured_at = now_s()
+        self._looked_at = now_s()
         self._pids: list[int] = []
         self._searched_at, self._search_gap_s = 0.0, 0.0
         self._free_s = 0.0
@@ -106,7 +100,7 @@ class GivingWay:
             if self._free_s >= _MEASURE_S and not self._held:
                 self._measure(replica, now)
         finally:  # The relay's loop goes on after a shortage.
-            is_crowded = bool(self._busy_until) and not self._has_room
+            is_crowded = bool(self._busy_until) and now < self._crowded_until
             self._loop.after(_LOOK_S if is_crowded else _IDLE_MEASURE_S, self._look)
         may_hold = is_crowded and not self._is_resting and self._exit_credit_s > 0
         if not (may_hold and self._is_in_a_step(replica)):
@@ -127,13 +121,18 @@ class GivingWay:
         if now - self._searched_at >= (_SEARCH_S if self._busy_until else self._search_gap_s):
             self._search_gap_s = min(1.5 * self._search_gap_s + _MEASURE_S, _LONGEST_SEARCH_GAP_S)
             self._pids, self._searched_at = self._processes(), now
-        own = self._own.read(self._pids, self._free_s)
-        theirs = self._theirs.read((row.words[PID] for row in replica.rows), now - self._measured_at + 1e-9)
-        self._free_s, self._measured_at = 0, now
-        self._busy_until = {pid: at for pid, at in self._busy_until.items() if at > now and pid in own}
-        self._busy_until |= {pid: now + _STAYS_BUSY_S for pid, cores in own.items() if cores > _BUSY_CORES}
-        wanted = [*theirs.values(), *(own[pid] for pid in self._busy_until)]
-        self._has_room = sum(max(each, 1) for each in wanted) <= replica.node.cores
+        before, self._ran_ns = self._ran_ns, {}
+        for pid in self._pids:
+            with contextlib.suppress(OSError):
+                self._ran_ns[pid] = ran_ns = cpu_ns(pid)
+                if ran_ns - before.get(pid, 0) > _BUSY_CORES * self._free_s * 1e9:
+                    self._busy_until[pid] = now + _STAYS_BUSY_S
+        self._busy_until = {
+            pid: at for pid, at in self._busy_until.items() if at > now and pid in self._ran_ns
+        }
+        self._free_s = 0
+        if self._busy_until and _others_runnable() + replica.node.count > replica.node.cores:
+            self._crowded_until = now + _STAYS_CROWDED_S
 
     def _is_in_a_step(self, replica: StatusTable) -> bool:
         """In a collective, or awake since the last look. Small commands come and go in between."""
