@@ -29,6 +29,7 @@ The first version counted only the two sessions, so it held nothing where a neig
 A *step* is a collective, or a stretch of being awake that lasts from one look to the next. Being awake alone would stop and continue the shadow for each batch of small commands.
 
 A hold lasts at most 0.25 s, so heartbeats stay well within the 0.75 s of suspicion. It takes at most two thirds of the time, so a replica that never rests slows a set-up about sixfold, and loses a sixth of its cores meanwhile.
+Its free spells then last 0.1 s. With 10 ms, on a crowded core, 0.2 s of work took up to 19 s, probably because the next stop came before the shadow's turn.
 A held command's time still counts towards `stall_timeout_s`: excusing it would let a shadow that spins for ever hold up an update for longer than the promised 10 s.
 
 A generation that has ended gives way by the same code, for half of its second to exit.

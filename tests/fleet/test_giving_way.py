@@ -69,13 +69,25 @@ def stepping(model):
         thread.join()
 
 
+@pytest.fixture(autouse=True)
+def may_switch(monkeypatch):
+    """A replica on a starved core may fall silent, and the switch would end what these tests look at."""
+    is_suspect, may = oarlock.Session._is_suspect, threading.Event()
+    monkeypatch.setattr(oarlock.Session, "_is_suspect", lambda self: may.is_set() and is_suspect(self))
+    return may
+
+
+def confine(count):
+    """Tests that run side by side should not all take the same cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, [cores[(os.getpid() + n) % len(cores)] for n in range(count)])
+
+
 @pytest.fixture
 def pair():
     """On one core."""
     with (
-        agent(
-            "--slots", "1", preexec_fn=lambda: os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
-        ) as host,
+        agent("--slots", "1", preexec_fn=lambda: confine(1)) as host,
         oarlock.Supervisor(
             Model, 1, hosts=[host.host], shadow=True, stall_timeout_s=100, on_failure=id
         ) as supervisor,
@@ -100,9 +112,8 @@ def test_a_shadow_is_held_during_steps_until_it_serves(pair, work):
 
 
 def test_a_shadow_is_held_where_a_neighbour_takes_the_spare_core():
-    cores = sorted(os.sched_getaffinity(0))[-2:]
     with (
-        agent("--slots", "2", preexec_fn=lambda: os.sched_setaffinity(0, cores)) as host,
+        agent("--slots", "2", preexec_fn=lambda: confine(2)) as host,
         oarlock.Supervisor(Model, 1, hosts=[host.host], shadow=True, on_failure=id) as supervisor,
         oarlock.Session(1, hosts=[host.host]) as neighbour,
     ):
@@ -113,12 +124,13 @@ def test_a_shadow_is_held_where_a_neighbour_takes_the_spare_core():
             until(lambda: is_ever_held(pid), 60)
 
 
-def test_a_shadow_is_let_go_when_it_takes_over_from_a_worker_that_froze_in_a_step(pair):
+def test_a_shadow_is_let_go_when_it_takes_over_from_a_worker_that_froze_in_a_step(pair, may_switch):
     supervisor, model, shadow = pair
     pid = start(shadow, busy_thread)
     model.session.send(time.sleep, 60)
     until(lambda: is_ever_held(pid), 60)
     with paused(model.session.members[0].pid):
+        may_switch.set()
         until(lambda: serving(supervisor) is shadow and not is_ever_held(pid), 60)
         os.kill(model.session.members[0].pid, signal.SIGKILL)
     shadow.kill()

@@ -31,6 +31,8 @@ _STAYS_BUSY_S, _STAYS_CROWDED_S = 0.25, 1.0
 _LONGEST_HOLD_S = PING_S
 _HELD_PER_FREE = 2
 """So a replica that never rests still leaves a third of the time."""
+_REST_S = 0.1
+"""Between the holds of such a replica. On a crowded core, a shorter one could end before anything had run."""
 _MOST_OF_AN_EXIT_S = KILL_AFTER_S / 2
 
 
@@ -115,7 +117,7 @@ class GivingWay:
         else:
             self._free_s += elapsed_s
             self._credit_s = min(self._credit_s + _HELD_PER_FREE * elapsed_s, _LONGEST_HOLD_S)
-        self._is_resting = self._credit_s <= (_MEASURE_S if self._is_resting else 0)
+        self._is_resting = self._credit_s <= (_HELD_PER_FREE * _REST_S if self._is_resting else 0)
 
     def _measure(self, replica: StatusTable, now: float) -> None:
         if now - self._searched_at >= (_SEARCH_S if self._busy_until else self._search_gap_s):
