@@ -21,6 +21,7 @@ from oarlock._controller.transfer import (
     checkpoint_damage,
     checkpoints,
     courier,
+    file_reads,
     first_load,
     push,
     sender,
@@ -249,11 +250,25 @@ def test_scans_stay_near_the_senders_when_memory_is_short(session, tmp_path, mon
     session.call(lack_the_folder).gather()
     monkeypatch.setattr(first_load, "available_memory_bytes", lambda: 4 * 8 * MIB)
     monkeypatch.setattr(file_scans, "_SCAN_BYTES", MIB)
+    monkeypatch.setattr(checkpoint_damage, "_PATIENCE_S", 600)
     monkeypatch.setattr(Scan, "run", scan_and_note)
     monkeypatch.setattr(SliceReader, "read", read_slowly)
     held = session.on(0).load_checkpoint(tmp_path)
     assert session.on(0).call(digest, held).get() == digest(weights)
     assert len(leads) >= 24 and max(leads) <= (8 + 4 + 1) * MIB  # A tensor's scans are due together.
+
+
+def test_scans_that_wait_for_senders_give_up_the_only_thread_for_reads(file, monkeypatch):
+    save_file(weights := {f"w{at}": row for at, row in enumerate(WEIGHTS)}, file)
+    monkeypatch.setattr(first_load, "available_memory_bytes", lambda: 0)
+    monkeypatch.setattr(file_scans, "_SCAN_BYTES", MIB)
+    monkeypatch.setattr(file_reads, "_THREADS", 1)
+    monkeypatch.setattr(checkpoint_damage, "_PATIENCE_S", 0.5)
+    monkeypatch.setattr(courier, "usable_cores", lambda: 2)
+    monkeypatch.setattr(courier, "_NEAR_RUN_CHUNKS", 1)
+    with oarlock.Session(1) as session:
+        session.call(lack_the_folder).get()
+        assert session.call(digest, session.load_checkpoint(file)).get() == digest(weights)
 
 
 def test_a_session_that_comes_later_need_not_wait_for_the_firsts_senders(fleet, file, monkeypatch, sent):

@@ -24,7 +24,7 @@ from oarlock._controller.transfer.file_reads import Read
 from oarlock._os.limits import naming_limits
 
 _T = TypeVar("_T")
-_THREADS, _WAIT_S = 8, 0.1
+_THREADS, _WAIT_S, _PATIENCE_S = 8, 0.1, 3.0
 
 
 class _Abandoned(Exception):
@@ -61,8 +61,17 @@ class DamageCheck:
         Scans stay within `lead_bytes` of another reader, who has read that share of the tensors, in order.
         """
 
+        def may_wait_for(scan: Scan) -> bool:
+            nonlocal share, moved_s
+            if share != (share := share_read()):
+                moved_s = time.monotonic()
+            # That reader may be waiting for this very thread, if the process can start no more.
+            return (
+                due[scan] > share * self._size_bytes + lead_bytes and time.monotonic() < moved_s + _PATIENCE_S
+            )
+
         def find_when_due(scan: Scan) -> None:
-            while scan not in self.findings and due[scan] > share_read() * self._size_bytes + lead_bytes:
+            while scan not in self.findings and may_wait_for(scan):
                 self._stop_if_abandoned()
                 time.sleep(_WAIT_S)
             self._find(scan)
@@ -70,6 +79,7 @@ class DamageCheck:
             if not left and unmade.pop(real, None) is not None:  # Now, while the file is in the cache.
                 self._judge(real)
 
+        share, moved_s = 0.0, time.monotonic()
         while not self._has_passed:
             try:
                 due = {scan: self._bytes_before(scan) for scan in self.scans()}

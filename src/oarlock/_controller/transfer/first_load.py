@@ -141,12 +141,19 @@ class FirstLoad:
             [Send([each], {*each.missing}) for each in early],
         )
         sending = _counted(self._courier.batch_of(sends, may_send=lambda: bool(unfinished)), unsent)
-        checking = _counted(Batch([partial(self._judge, unhashed)], 1), unfinished)
-        if all(each in early and self._is_for_one_host(each.value) for each in unhashed):
+        do_senders_hash = all(each in early and self._is_for_one_host(each.value) for each in unhashed)
+        if do_senders_hash:
             hashing = hashing._replace(jobs=[partial(hash_if_needed, job) for job in hashing.jobs])
-            self._courier.jobs.run(sending, _counted(hashing, unfinished), checking)
-        else:
-            self._courier.jobs.run(_counted(hashing, unfinished), checking, sending)
+        hashing, counts = _counted(hashing, unfinished), (len(unsent), len(unfinished))
+
+        def share_read() -> float:
+            share_sent = do_senders_hash * (1 - len(unsent) / (counts[0] or 1))
+            return max(share_sent, 1 - (len(unfinished) - 1) / (counts[1] or 1))
+
+        checking = _counted(Batch([partial(self._judge, share_read)], 1), unfinished)
+        self._courier.jobs.run(
+            *(sending, hashing, checking) if do_senders_hash else (hashing, checking, sending)
+        )
 
     def _is_awaited(self) -> bool:
         return next(iter(self._shares.values())).is_awaited() or any(m.pushes > 1 for m in self._members)
@@ -154,12 +161,10 @@ class FirstLoad:
     def _is_for_one_host(self, value: Value) -> bool:
         return len({self._means.generation.spec.node_of(rank).address for rank in value.ranks}) == 1
 
-    def _judge(self, unhashed: list[Target]) -> None:
+    def _judge(self, share_read: Callable[[], float]) -> None:
         """The scans stay so near to the hashing that the page cache can serve both from one read."""
         if self._damage:
-            digests = max((each.value.digests for each in unhashed), key=len, default=[b"all"])
-            lead_bytes = available_memory_bytes() // _LEAD_SHARE
-            self._damage.require(lambda: 1 - digests.count(b"") / len(digests), lead_bytes)
+            self._damage.require(share_read, available_memory_bytes() // _LEAD_SHARE)
 
 
 def _counted(batch: Batch, left: list[Job]) -> Batch:
