@@ -61,6 +61,8 @@ class DamageCheck:
         Scans stay within `lead_bytes` of another reader, who has read that share of the tensors, in order.
         """
 
+        share, moved_s = 0.0, time.monotonic()
+
         def may_wait_for(scan: Scan) -> bool:
             nonlocal share, moved_s
             if share != (share := share_read()):
@@ -79,7 +81,6 @@ class DamageCheck:
             if not left and unmade.pop(real, None) is not None:  # Now, while the file is in the cache.
                 self._judge(real)
 
-        share, moved_s = 0.0, time.monotonic()
         while not self._has_passed:
             try:
                 due = {scan: self._bytes_before(scan) for scan in self.scans()}

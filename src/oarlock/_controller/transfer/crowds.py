@@ -52,6 +52,10 @@ class Member:
         return sum(not each.is_over for each in self._crowd.members) or 1
 
     @property
+    def has_had_company(self) -> bool:
+        return len(self._crowd.members) > 1
+
+    @property
     def _has_failed(self) -> bool:
         return self.is_over and any([*self._missing.values()])
 

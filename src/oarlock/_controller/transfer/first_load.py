@@ -156,7 +156,7 @@ class FirstLoad:
         )
 
     def _is_awaited(self) -> bool:
-        return next(iter(self._shares.values())).is_awaited() or any(m.pushes > 1 for m in self._members)
+        return next(iter(self._shares.values())).is_awaited() or any(m.has_had_company for m in self._members)
 
     def _is_for_one_host(self, value: Value) -> bool:
         return len({self._means.generation.spec.node_of(rank).address for rank in value.ranks}) == 1
