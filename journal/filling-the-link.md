@@ -40,6 +40,7 @@ Those changes were not timed apart. A very busy host took a later first load of 
   But the hosts were 80% idle. A load went from 5.0 to 4.5 s, a reload from 1.25 to 1.28, and saves gained nothing, in one run each.
 - **I broke cold starts.** Replicas of one supervisor wait for the first one's plan, and never reach the place where sessions join a crowd. So the first sent a whole copy before it had a name. Sixteen took 3.7 to 4.3 times one link's time on four cores, against 2.9 to 3.1.
   A replica that waits now says so, which gave 2.8 to 3.5.
+- **Waiting scans could hang a load.** With no thread to spare, they held all those that senders needed for their reads. They now go on after 3 s in which the reader has not moved.
 - **A native loop** that reads, hashes, encrypts and sends a whole run was not built. It would need XXH3 in C, and a socket that a stalled thread can keep. It is the next step for links of 25 Gbit/s and more.
 
 ## Left

@@ -63,3 +63,25 @@ With two copies the disk hides behind the link: a durable save took no longer th
 | Saving 1,000 of 180 KiB, one copy, in ms, three runs | 769, 612, 741 | 809, 679, 655 | 1,404, 1,545, 1,689 |
 
 Two agents with 10,000 values each had them all back 11 s after they were started, on that busy machine. While idle they took 5 to 7 ms of processor time a second, and one with no values took 3.
+
+## With more cores
+
+`oarlock bench save` is now the case. Four workers saved 1 GiB under TLS, on hosts of 8 cores with links of 10 Gbit/s and one disk. That machine's own host was busy: its cores waited 57 s in 86. Medians of two rounds:
+
+| Copies | Limit, s | Durable | Ratio | In memory | Restore on the other host |
+|---|---|---|---|---|---|
+| 1 | 0.40, the write | 0.46 | 1.17 | 0.12 | 1.06 |
+| 2 | 0.94, the link | 1.41 | 1.50 | 1.21 | 0.04 |
+
+On four crowded cores with 512 MiB at 3 Gbit/s, the ratios were 1.26 and 1.17. A timeline of its rounds showed no wait but the workers' copy, and then the link or the write: with two copies, the last sync and the confirmation took under 10 ms together.
+That copy takes 0.09 s a GiB on 8 quiet cores, so I expect about 1.15. **That has still not been seen.**
+
+With no limit on the link and a quiet host, in s, for three rounds of one run after a first:
+
+| `durable=False` | 0.8.0, two runs | Now, with [huge pages in runs](filling-the-link.md#wrong-guesses-and-what-lost) |
+|---|---|---|
+| One copy | 0.073 to 0.114 | 0.088 to 0.102 |
+| Two copies | 0.41 to 0.45 | 0.46 to 0.52 |
+| A restore over the link | 0.27 to 0.34 | 0.32 to 0.36 |
+
+So a copy between hosts may be a tenth slower than on 0.8.0. `sending-from-a-mapping.patch` saves the sender one copy under TLS. On crowded cores it showed no gain, so it is not applied.
