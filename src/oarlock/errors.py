@@ -20,11 +20,36 @@ class FleetFull(Refused):
 
 
 class CollectiveRefused(OarlockError):
-    """A command failed on only some workers of a collective or `recv`, and its error is unseen."""
+    """A command failed on only some workers of a collective or `recv`, and its error is unseen.
+
+    Call `sync` until it returns, and issue the step again. A `sync` that returns has cleared every error. A
+    fetch clears its own, and those of the commands issued until then that needed its result.
+
+    A command that every worker got refuses nothing if it fails alike on all: with one type of exception, from
+    the same lines. A member that did not get the failed command differs from one on which it failed:
+
+    - If the command was in a step, only if that member has ever succeeded, on that stream, in a call that the
+      failed member did not get.
+    - If it was in no step, always, unless all of its workers failed and none was ever left out of a call.
+
+    A `recv` between two workers that differ is refused after a failure in no step. After a step's, it is
+    refused only if one command both sends and receives the value, and the failure was no pipeline's bad
+    request. That means a command in which the failed worker sent, was sent or waited for a value, or the
+    other waited for it; one that needed such a command's result; or, after `recover`, any that only one of
+    the two got.
+
+    Towards the 5 s of refusals that end a generation, a pause counts as at most 0.5 s. Opening a second
+    stream ends it if a call in no step has not failed alike, and the program has not got that error.
+    """
 
 
 class MessageRefused(OarlockError):
-    """On a worker: a `send` or `recv` could pair wrongly, after a failure or across steps. See `recover`."""
+    """On a worker: a `send` or `recv` could pair wrongly, after a failure or across steps. See `recover`.
+
+    A value that was sent before its sender failed still arrives, as it was then. One for a failed receiver is
+    dropped. Under `torch.distributed`, a failure or `recover` also voids each `irecv` that has not been
+    waited for, and an `irecv` belongs to the step that waits for it.
+    """
 
 
 class Expired(OarlockError, TimeoutError):

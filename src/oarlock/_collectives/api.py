@@ -44,6 +44,15 @@ def allreduce(x: Any, op: str = "sum", *, out: Any = None) -> Any:
 
     `out` may be `x` itself; after a failure its contents are unspecified. Raises `OverflowError` on every
     worker if an integer result does not fit, and `SessionEnded` if a member is lost or passes something else.
+
+    The rest holds for every collective. An array or tensor is copied whole only if it is not C-contiguous, or
+    overlaps `out`, but `out=x` needs no copy here or in `broadcast`. Autograd takes filling `out` for an
+    operation in place, so `backward` raises if it needs the old values.
+
+    No `out` is filled while a signal's handler runs, on any thread or stream, unless the handler is waiting
+    for another thread on a lock, a `join`, an event or a future. For that, a call that starts while the
+    worker has a handler makes one copy, and leaves `out` as it was if it fails. Handlers for SIGCHLD,
+    SIGWINCH and profilers' timers do not count.
     """
     return current().world.allreduce(x, op, out=out)
 
@@ -163,7 +172,11 @@ def barrier() -> None:
 
 @communicating
 def send(x: Any, to: int, *, tag: int = 0) -> None:
-    """Sends any value to one worker. Blocks only while their link is full; afterwards `x` may be reused."""
+    """Sends any value to one worker. Blocks only while their link is full; afterwards `x` may be reused.
+
+    A contiguous array of up to 512 KiB is fastest, within one host and on the command's own thread. After a
+    failure it is slower until `recover`.
+    """
     if send_array(to, x, tag, OWN_SCOPE, "array"):  # Going through the group would add a tenth.
         return
     if not ((found := plain_elements(x)) and is_like_new(x) and send_at(to, found, tag, OWN_SCOPE, "tensor")):
@@ -172,9 +185,12 @@ def send(x: Any, to: int, *, tag: int = 0) -> None:
 
 @communicating
 def recv(source: int, *, tag: int = 0, out: Any = None) -> Any:
-    """Blocks for the next value from `source`, which may send it in any command.
+    """Blocks for the next value from `source` on this stream.
 
-    Raises `CollectiveMismatch` if that value has another `tag`, or does not fit `out`.
+    Raises `MessageRefused` unless this command or step sent it, or both ends are outside steps and its `tag`
+    is higher than all that the link has had outside steps. Once a tag has paired two commands, they may pass
+    any number of values. A value with another `tag` is refused too, but if this command or step sent it, the
+    generation ends with `CollectiveMismatch`. So it does if an array does not fit `out`.
     """
     if saving_signals:
         return current().world.recv(source, tag=tag, out=out)
