@@ -127,7 +127,11 @@ class Store:
         return total
 
     def wait(self, keys: Iterable[str], timeout_s: float) -> None:
-        """Blocks until each key has been seen to exist, or raises a `TimeoutError` that lists the rest."""
+        """Blocks until each key has been seen to exist, or raises a `TimeoutError` that lists the rest.
+
+        It watches from when its request reaches the store. It raises `Refused` if the store can tell that a
+        key was deleted on the way, or, after a lost request, up to 3 s before the call.
+        """
         if not timeout_s >= 0:
             raise ValueError(f"timeout_s must be zero or more, not {timeout_s!r}")
         missing = list(dict.fromkeys(_keys(keys)))
