@@ -3,6 +3,10 @@
 In a session, an operation uses the stream of the command that calls it, and making a group waits for nobody.
 A script's groups have streams of their own (group_streams.py).
 
+On every rank, a callback's collectives follow those that were started before the callback was added.
+`destroy_process_group` waits for the group's collectives, and its messages never meet a later group's. A rank
+that waits in a default group that another has destroyed and made again gets `CollectiveMismatch`.
+
 The methods' names and arguments are torch's: besides lists of tensors and an options object, most also take
 bare tensors, and a root or an operation in place of the options.
 """

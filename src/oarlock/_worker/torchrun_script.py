@@ -3,6 +3,14 @@
 The interpreter ends with the script. If that has failed, the worker exits with its status, which ends the
 generation as any death does. Otherwise the process shows its command as done, and stays until the others are
 done too, so that its links do not break. The relay sends scripts their signals (_host/script_signals.py).
+
+As under Python, threads are joined, `atexit` runs, objects are finalized, daemon threads stop and file locks
+are released. `threading.enumerate`, `active_count` and `sys._current_frames` leave out the runtime's threads.
+An `isend` that nobody has waited for goes on until its peer's script has ended too. A daemon thread whose
+collective needs a finished rank keeps waiting, while the rest of its script goes on.
+
+As under torchrun, output is unbuffered and a restart keeps `TORCHELASTIC_RUN_ID`. A script's first sum can
+take a few seconds, while its heap moves to huge pages.
 """
 
 from __future__ import annotations
