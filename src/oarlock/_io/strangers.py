@@ -1,6 +1,10 @@
 """Decides whose connections a crowded listener gives up, by their addresses. It does no I/O.
 
 An address proves nothing, so it admits nobody. It only decides who has to dial again.
+
+The address with the most connections loses its oldest, and one from which the secret has been proved has 64
+times the share of any other. While connections queue up, an unknown address with 8 failed handshakes is shut
+out, or every unknown one once 256 have failed. A session's own processes dial again.
 """
 
 from __future__ import annotations

@@ -1,7 +1,8 @@
 """The certificates in the folder that `OARLOCK_TLS` names, through renewals and stalled reads.
 
 Every process that uses them follows the folder, and remembers the last files that were good. Those stand in
-for any that are not, and older ones never do.
+for any that are not, and older ones never do. One thread reads the folder, and lasts until the process
+exits. While its reads stall, a new connection may fail if the files take over 32 KiB.
 """
 
 from __future__ import annotations
