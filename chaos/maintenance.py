@@ -1,7 +1,8 @@
 """Plans and conducts the `maintenance` runs. They are `save` runs whose rounds have an operator's work.
 
 Their sessions follow a hosts file, a supervisor keeps a value with a short life, parts may be large enough
-for forked copiers, and hosts may be nearly full.
+for forked copiers, and hosts may be nearly full. The work is `drain --to` with an edit of the hosts file,
+SIGTERM to each agent in turn or behind a one-way cut, and a long pause of the supervisor's program.
 """
 
 import math

@@ -3,6 +3,12 @@
 A run has a few rounds. In each, a fault strikes at one stage of a save or a restore, and perhaps a second one
 while agents copy parts after that. Agents that are killed, stopped or drained come back empty. A round ends
 once no agent reports a missing copy, so values from earlier rounds survive only if they have been repaired.
+Any 66 seeds in a row plan every fault at each of the 11 stages, and half use TLS. The program has the planted
+bugs, and wraps two private methods to see the stages.
+
+Each copy is followed by reading the agents' memory. A confirmed part may be lost only if as many of its
+holders as it has copies were killed, each within 10 s of the last. It must be restored byte for byte, unless
+each holder is dead or has been out of reach for 4 s. Nothing may outlast its release or time to live.
 """
 
 import asyncio

@@ -3,6 +3,8 @@
 They are `update` runs, with the same faults, in which a service uses all that a supervisor has. Updates may
 have a `prepare`, or go between steps. Meanwhile sessions are ejected or fail their check, hosts are drained,
 and long requests hold updates up.
+
+No step may see two versions, no request an ejected session, and no slot may leak.
 """
 
 import random

@@ -4,6 +4,9 @@ A supervisor keeps 1 to 3 replicas, and perhaps a standby or shadows, while upda
 three faults strike while a session has half of an update, or soon after. They hit that session or another: a
 process or host is killed, frozen or paused, its links go silent, or the update's command raises. What was
 frozen or cut off comes back with the weights that it had. Last, every session is lost.
+
+No request may see a mix of weights, old ones after an update has returned, or those of an update that has
+raised. A call may fail only with a session that a fault has just struck. The planted bugs are in the program.
 """
 
 import asyncio
