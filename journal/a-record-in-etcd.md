@@ -38,6 +38,8 @@ A refused connection is not taken for a denial, since a firewall can give one. A
 
 - **Changes take turns,** by a field of the record. Without that, the loser of a race would learn of it only after running its function, and lose a session. A turn is taken from its holder only once that is gone.
 - **A program that fails to follow keeps its old version,** and says why in its key. Dropping its sessions would turn one bad update into an outage of every other program.
+  At first one with no session went straight to the recorded version, to answer sooner. An independent check, run by a model, gave it one replica: the failed update cost that, and nothing served again.
+  Now only a program that has never served, or was judged gone, does so. The same check found that a program which closed while it followed called that a failure, and so failed the other's update.
 - **One that has missed both new files and an update drops its sessions.** Taking them in turn would serve a mixture that no program ever had.
 - **A record of over 1 MiB goes in pieces,** since etcd refuses a request of 1.5. A pin has 16 bytes for each 2 MiB of weights.
 

@@ -7,6 +7,7 @@ import ipaddress
 import os
 import signal
 import ssl
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -187,6 +188,37 @@ def test_a_program_that_cannot_take_an_update_is_named_and_serves_on(etcd, hosts
         assert (ask(one), other("ask(supervisor)")) == (1, 0)
         one.update(note, key="weights")
         assert other("[each.version for each in supervisor._recorder._book.latest.updates]") == [None]
+
+
+def test_a_lone_replica_on_which_an_update_fails_comes_back_with_the_old_version(etcd, hosts):
+    with supervisor_for(etcd.url, hosts=hosts) as one, service.program(etcd.url, hosts=hosts) as other:
+        one.update(become, 1, key="weights")
+        assert other("ask(supervisor)") == 1
+        other("hooks.update({2: lambda _: 1 / 0})")
+        with pytest.raises(oarlock.Overdue, match=f":{other.pid}: ZeroDivisionError"):
+            one.update(become, 2, key="weights")
+        assert other("[*{ask(supervisor) for _ in range(50)}]") == [1]
+        one.update(become, 3, key="weights")
+        assert other("ask(supervisor)") == 3
+
+
+def test_a_program_that_closes_while_it_takes_an_update_does_not_fail_that(etcd, hosts, monkeypatch):
+    def leave(programs, real=programs.Programs.leave):
+        published.append(programs._own.problem)
+        real(programs)
+
+    reached, go, published = threading.Event(), threading.Event(), []
+    service.hooks[1] = lambda _: (reached.set(), go.wait(120))
+    monkeypatch.setattr(programs.Programs, "leave", leave)
+    with supervisor_for(etcd.url, hosts=hosts) as one, service.program(etcd.url, hosts=hosts) as other:
+        assert ask(one) == other("ask(supervisor)") == 0
+        other.begin("supervisor.update(become, 1)")
+        assert reached.wait(60)
+        (closing := threading.Thread(target=one.close)).start()
+        until(lambda: published, 60)
+        go.set()
+        closing.join()
+        assert other.end() is None and published == [""]
 
 
 def test_an_update_that_waits_for_another_program_can_be_closed_and_outlives_a_fault_there(etcd, hosts):

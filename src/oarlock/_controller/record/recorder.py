@@ -12,7 +12,6 @@ from __future__ import annotations
 
 import contextlib
 import logging
-import math
 import os
 import pickle
 import queue
@@ -182,10 +181,7 @@ class Recorder:
             for why in self.left_out.values():
                 raise Refused(why)
         least = self._programs.least if self._book.store.is_shared else Record("", "")
-        update = replica.update or replica.awaits
-        serial = (update.serial or math.inf) if update else 0
-        is_old = not least or files.get(version, -1) < least.files
-        if is_old or (least and least.updates and serial < least.updates[-1].serial):
+        if self._serving.is_older(least, version, replica.update or replica.awaits):
             raise Unavailable("the record changed while this session was being set up, so it is dropped")
 
     def _record_files(self, version: int) -> None:
@@ -305,18 +301,23 @@ class Recorder:
     def _keep_up(self, is_asked: bool = False) -> Record:
         """Returns the record, once new sessions get its version. Raises if they cannot."""
         serving, programs = self._serving, self._programs
+        serving.look()
         while not serving.has(record := self._book.read()):
             serial, due, pause_s = self._retry if self._retry[0] == record.serial else (record.serial, 0, 0)
-            if self._roster.serving and time.monotonic() < due and not is_asked:
+            is_anew = serving.must_start_anew(programs.least)
+            if time.monotonic() < due and not (is_asked or is_anew):
                 raise Unavailable(self._problem)
             programs.publish(taking=serial, problem="")
             try:
                 # Taking new files and updates in turn would serve a mixture that nobody has asked for.
-                if not self._roster.serving or (serving.missing(record) and not serving.has_files(record)):
+                if is_anew or (serving.missing(record) and not serving.has_files(record)):
                     serving.start_from(record)
                 else:
-                    self._await(serving.step_towards(record, self._longest_wait_s), lambda: True, record)
+                    step = serving.step_towards(record, self._longest_wait_s)
+                    self._await(step, lambda: not serving.must_start_anew(programs.least))
             except Exception as error:
+                if self._builder.is_closed:  # That is no failure to take it.
+                    raise
                 if isinstance(error, SessionEnded) and not pause_s:  # Most likely a fault, and not its own.
                     self._retry = serial, 0, _FIRST_RETRY_S / 2
                     continue
@@ -328,15 +329,14 @@ class Recorder:
         programs.publish(**{"serial": record.serial, "problem": ""} if serving.has_everywhere(record) else {})
         return record
 
-    def _await(self, waiter: Waiter[Any], is_wanted: Callable[[], bool], base: Record) -> Replica[Any] | None:
-        """Gives None if the call is withdrawn. So it is if no session that it could get may serve."""
+    def _await(self, waiter: Waiter[Any], is_wanted: Callable[[], bool]) -> Replica[Any] | None:
+        """Gives None if the call is withdrawn."""
         waiter.wake = self.wake
         try:
             while not waiter.is_final:
                 if time.monotonic() > waiter.since + self._longest_wait_s:
                     raise waiter.error or Overdue(f"no session was set up within {self._longest_wait_s:g} s")
-                least = self._programs.least
-                if not is_wanted() or (least and least.serial > base.serial and not self._roster.serving):
+                if not is_wanted():
                     return None
                 self._pause(_LOOK_S)
         finally:
@@ -386,6 +386,11 @@ class Recorder:
             with self._book.lock:  # A write may be under way.
                 return update.serial if update else self._serving.files.get(own.version, 0)
 
+        def is_wanted() -> bool:
+            least = self._programs.least  # If that is later, no session that the call could get may serve.
+            is_overtaken = least and least.serial > base.serial and not self._roster.serving
+            return (call.is_waiting and not is_overtaken) or bool(serial())
+
         try:
             if not self._roster.serving and (update or not self._live_others()):
                 self.left_out = self._serving.unrunnable(base, update)
@@ -396,7 +401,7 @@ class Recorder:
                 own.version = next(self._scheduler.versions)
                 self._replacing = own.version, entry, call
             self._scheduler.ask(own)
-            replica = self._await(own, lambda: call.is_waiting or bool(serial()), base)
+            replica = self._await(own, is_wanted)
             if not replica and call.is_waiting:
                 raise Refused("another program changed the record first, so nothing was done: try again")
         except BaseException as error:

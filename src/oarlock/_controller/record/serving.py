@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -27,7 +28,7 @@ class Serving:
         self._name, self._roster, self._builder, self._scheduler = name, roster, builder, scheduler
         self.files: dict[int, int] = {}
         """The record's `files` for each of the roster's versions that has been recorded."""
-        self._started_from = 0
+        self._started_from, self._has_served = 0, False
 
     def missing(self, record: Record) -> list[Entry]:
         own = {each.serial for each in self._roster.kept}
@@ -39,6 +40,22 @@ class Serving:
     def has(self, record: Record) -> bool:
         """Whether new sessions get its version."""
         return self.has_files(record) and not self.missing(record)
+
+    def is_older(self, least: Record | None, version: int, update: Update | None) -> bool:
+        """Of a session with those. An update that has yet to be recorded is newer than any."""
+        serial = (update.serial or math.inf) if update else 0
+        has_updates = not (least and least.updates) or serial >= least.updates[-1].serial
+        return not (least and has_updates and self.files.get(version, -1) >= least.files)
+
+    def look(self) -> None:
+        self._has_served |= bool(self._roster.open)
+
+    def must_start_anew(self, least: Record | None) -> bool:
+        """Otherwise it has a version to fall back on, should it fail to take a later one."""
+        roster = self._roster
+        self.look()
+        is_barred = bool(least) and self.is_older(least, roster.adopted, roster.latest)
+        return not roster.serving and (is_barred or not self._has_served)
 
     def has_everywhere(self, record: Record) -> bool:
         roster = self._roster
