@@ -39,11 +39,21 @@ For 1,000 tensors on 64 ranks a pin has 326 kB, and takes 0.13 s to encode. Deco
 | Shards | A note of all the record's shards, which stays until the next | Keeping a lost connection's pins: nobody would know which to drop, and a clean restart would lose them. |
 | Saved values | A claim that is named for the update, and that no death ends | A claim for each program, which its successor would have to find and end |
 
-Notes were first ordered by the record's serial. The same check put a record back from a backup, and agents ignored its notes. Now only one program's are ordered.
+Notes were first ordered by the record's serial. The same check put a record back from a backup, and agents ignored its notes. Ordering only one program's notes was wrong too: one that was cut off from etcd unpinned the latest shards. Now an older note wins only if its sender has just read the record.
 
 At first only a kill or silence kept the slots. But most programs die of an exception, which closes their supervisor in good order, and so gave the slots to the rival. Such a close now tells agents that the program has failed.
 
 The program also lists where its sessions are. Its successor asks those hosts first, with the same layout, so it finds the slots and the shards in a fleet of any size.
+
+## Measured
+
+From the kill until all 8 replicas of 4 workers have given a checked answer, with a set-up of 2 s and shards of 16 MiB. The aim is 5 s. The time includes the next program's start and imports. In no run did the rival get a slot.
+
+| Where | First replica | All |
+|---|---|---|
+| A quiet machine of 32 cores, 8 hosts with TLS, six runs | 3.39 to 3.55 s | 4.26 to 4.43 s |
+| The same, 16 hosts on loopback | 3.47 to 3.65 s | 4.09 to 4.42 s |
+| 3 cores of a busy machine, 16 hosts on loopback, four runs | 4.3 to 7.0 s | 5.3 to 8.7 s |
 
 ## Tests
 

@@ -22,7 +22,7 @@ from oarlock._controller.record.etcd import EtcdStore
 from tests.record import service
 from tests.record.service import Traffic, answers, ask, become, checkpoint, load, note, supervisor_for
 from tests.support.etcd import cluster, needs_etcd
-from tests.support.fleet import dead_host, until
+from tests.support.fleet import dead_host, status_of, until
 from tests.support.proxy import Proxy
 
 pytestmark = needs_etcd
@@ -145,6 +145,10 @@ def test_a_program_that_is_cut_off_from_etcd_serves_on_and_is_named(etcd, hosts,
             history.update(one, 2)
         assert other.end().startswith("Unavailable: etcd could not be reached")
         assert (ask(one), other("ask(supervisor)")) == (2, 1)
+        until(lambda: {each.version for host in hosts for each in status_of(host).records} == {"2"}, 60)
+        lose_worker()  # Its next session tells the hosts of a version that is no longer the latest.
+        assert other("[ask(supervisor), supervisor._recorder._notes.wait(60)]") == [1, None]
+        assert {each.version for host in hosts for each in status_of(host).records} == {"2"}
         # Once it has given up its slots it counts as gone, and so may start no session until it has heard.
         other("exec('with supervisor.use() as model: model.session.close()')")
         history.update(one, 3)

@@ -40,7 +40,8 @@ class RecordNotes:
         if not note.sender:
             self._reservations.let_go_of_kept(label_of(note.name))
         else:
-            note = last if last.sender == note.sender and last.serial > note.serial else note
+            is_late = last.serial > note.serial and (last.sender == note.sender or not note.is_fresh)
+            note = last if is_late else note
             self._by_name[note.name] = note, now_s()
         self._cache.change_pins(note.name, dict.fromkeys(note.shards, True))
         if len(self._by_name) > MAX_NOTES:

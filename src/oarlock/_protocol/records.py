@@ -20,10 +20,12 @@ class Note(Struct):
     sender: str = ""
     """With none, the agent lets go of all that it keeps for the name."""
     serial: int = 0
-    """Orders only one sender's notes, since a record may have been put back from a backup."""
     version: str = ""
     shards: list[str] = []
     """Those that the record pins."""
+    is_fresh: bool = False
+    """Its sender has only just read this. So it replaces another's later note: that record has been undone,
+    as by a backup."""
 
 
 class RecordStatus(Struct):

@@ -463,7 +463,8 @@ class SlotSearch:
                 problems.append(f"{host} is listed with slots={self._caps[host]}")
         left = sum(self._left_to_recoveries().values())
         if set_aside := left + sum(each.set_aside for each in probe.offers.values()):
-            problems.insert(0, f"{set_aside} more are set aside for sessions that are ahead in line")
+            whom = "sessions that are ahead in line, or for a lost program's record: see `oarlock status`"
+            problems.insert(0, f"{set_aside} more are set aside for {whom}")
         if unasked:
             problems.insert(0, f"{unasked} hosts were not asked: a longer placement_timeout_s asks more")
         details = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_SHOWN])

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import secrets
 import threading
@@ -16,6 +17,7 @@ from oarlock._controller.record.format import Entry, Record, decode, encode
 from oarlock._controller.record.store import RECORD, Store
 from oarlock.errors import Refused, Unavailable
 
+_FRESH_S = 0.5
 _ELECTION_S, _RETRY_S = 8.0, 0.1
 """For how long a shared store may be out of reach before a change fails."""
 
@@ -45,7 +47,7 @@ class Book:
         self.store, self.lock = store, threading.RLock()
         """Whoever calls the store holds the lock."""
         self.latest, self._revision = Record(name, secrets.token_hex(8)), 0
-        self.revisions: dict[str, int] = {}
+        self._read_at = -math.inf
         self.is_closed = False
 
     def read(self) -> Record:
@@ -53,8 +55,9 @@ class Book:
         with self.lock:
             if self.is_closed:
                 raise RuntimeError("the supervisor is closed")
-            self.revisions, known, where = self.store.revisions(), self.latest, self.store.where(RECORD)
-            if self.revisions.get(RECORD, 0) == self._revision:
+            began, known, where = time.monotonic(), self.latest, self.store.where(RECORD)
+            if self.store.revisions().get(RECORD, 0) == self._revision:
+                self._read_at = began
                 return known
             data, revision = self.store.read(RECORD)
             record = decode(data, Record, where) if revision else None
@@ -65,8 +68,13 @@ class Book:
                     f"{where} has been deleted, or replaced by an older record, while this program ran: put "
                     "it back, or restart the program to serve what is there now"
                 )
-            self.latest, self._revision = record, revision
+            self.latest, self._revision, self._read_at = record, revision, began
             return record
+
+    def is_fresh(self, serial: int) -> bool:
+        """Whether the record had it a moment ago. Never blocks."""
+        is_recent = time.monotonic() < self._read_at + _FRESH_S or not self.store.is_shared
+        return is_recent and serial == self.latest.serial
 
     def change(self, edit: Callable[[Record], Record]) -> Record:
         """`edit` may run again on its own result, if a write seemed to fail."""

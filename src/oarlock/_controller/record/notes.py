@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
+
+from msgspec.structs import replace
 
 from oarlock._controller.forks import close_in_children
 from oarlock._controller.record.format import Record
@@ -27,8 +29,8 @@ _LOOK_S, _REDIAL_S, _MOST_DIALS = 0.002, 1.0, 8
 class Notes:
     """Any thread may call it. The work is done on the holds client's thread."""
 
-    def __init__(self, sender: str) -> None:
-        self._note, self._sender = Note(""), sender
+    def __init__(self, sender: str, is_fresh: Callable[[int], bool]) -> None:
+        self._note, self._sender, self._is_fresh = Note(""), sender, is_fresh
         self.hosts: dict[str, None] = {}
         """Those that this program has used."""
         self._unanswered: set[object] = set()
@@ -62,7 +64,7 @@ class Notes:
             if isinstance(outcome, OarlockError):
                 return dial_later(outcome)
             line = Connection(loop, Channel(close_in_children(outcome[0])), lambda _: end(line), dial_later)
-            line.post(pack(note))
+            line.post(pack(replace(note, is_fresh=self._is_fresh(note.serial))))
             loop.after(LAPSE_S, partial(end, line))
 
         def end(line: Connection) -> None:

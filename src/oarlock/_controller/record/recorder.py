@@ -86,7 +86,7 @@ class Recorder:
                 self._book.read()
             undo.pop_all()
         self._programs = Programs(self._book, builder.is_local)
-        self._notes = Notes(self._programs.id)
+        self._notes = Notes(self._programs.id, self._book.is_fresh)
         self._serving = Serving(name, roster, builder, scheduler)
         self._calls: deque[tuple[Waiter[Any], Entry]] = deque()
         self._news: queue.SimpleQueue[None] = queue.SimpleQueue()
