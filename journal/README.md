@@ -44,7 +44,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [A relay process, or relaying in a worker](relay.md) | Each host has a process of its own to carry commands. |
 | [Streams, and what orders them](streams.md) | A session has several ordered queues on one link to each host, and `exclusive` orders a change in all of them. |
 | [A step's way out and back](the-way-out-and-back.md) | Which hops became native, why the relay stays, and what each change gained. |
-| [Shortening a step's way](shortening-the-way.md) | Helpers write a large batch, and replies settle natively. Five ideas gained too little. |
+| [Shortening a step's way](shortening-the-way.md) | Helpers write a large batch, and replies settle natively. Five ideas gained too little. It also times every public call against 0.8.0. |
 | [Small commands: for the least delay, or the least CPU time](batches-and-polls.md) | What batches and short polls gain, and how a host's load chooses between them. |
 | [Where a step's commands spend their time](command-path.md) | The time of each hop to the workers and back, and its floor. |
 | [One path for a result](one-path-for-results.md) | Five forms of reply became one, and what that cost. |
