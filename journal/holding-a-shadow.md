@@ -83,3 +83,15 @@ With none, the runtime's part is 0.51 s, and the start is 0.23 of that. Starting
 The check of kept shards [grows with their size](pins-that-do-not-hash.md#what-still-grows-with-the-size), so shards of over about 2.5 GiB would miss the target of the warm-up and 1 s.
 
 After a host went silent, on three shared cores, the rescue began at 1.07 s and its set-up at 1.4 to 1.5. Of that, 0.4 s is the wait for the silence to be steady. It stayed, since a rescue drops the shadow and moves whole shards.
+
+## A chat
+
+`benchmarks/chat.py --only recover --spares shadow --hosts 3` has no free slot. These are the longest silences after each of five kills, on four cores that a test suite was also using, so they are rough.
+
+| | Seconds |
+|---|---|
+| Counting only the two sessions, so holding nothing | 0.75, 0.81, 0.29, 0.35, 0.89 |
+| Counting the machine's threads | 0.27, 0.16, 0.26, 0.14, 1.45 |
+| … with free spells of 0.1 s, as the load was falling | 0.28, 0.48, 0.39, 0.18, 0.39 |
+
+We did not find the cause of the 1.45 s. The machine's load average was 70 then.
