@@ -154,6 +154,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 
 | Entry | In short |
 |---|---|
+| [Finer points of saved values, agents and fleets](finer-points-of-fleets.md) | Thresholds and rare cases that the manual leaves out. |
 | [Placement without a master](placement.md) | A controller asks hosts for their free slots, and then takes them. The next two entries changed how it searches and waits. |
 | [Domains, and one ranking](domains.md) | A session stays in one, and copies and replicas go to different ones. With no names, copies go far away in the list. |
 | [A rack is lost in a large fleet](a-rack-in-a-large-fleet.md) | One search replaces all of a session's lost hosts. What the runs on many machines showed. |
