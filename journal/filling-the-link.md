@@ -34,6 +34,17 @@ For 8.1 GiB, and then a lost host's quarter, in two alternating runs. The machin
 
 Those changes were not timed apart. A very busy host took a later first load of 6 GiB to 1.41. A reload begins after 0.25 s, of which 0.1 is the search's wait for the lost host.
 
+With all the changes, on another quiet machine, in one run each:
+
+| | First load | Reload |
+|---|---|---|
+| 10 Gbit/s, as that machine's first use of its memory | 8.58 s: 1.23 | 2.24 s: 1.28 |
+| … with a cold page cache | 8.28 s: 1.19 | **5.28 s: 3.0** |
+| No limit on the link | 5.27 s, or 1.65 GB/s on 3.8 of 7 cores. Before batches, 1.3 GB/s in a run of 6 GiB | 1.43 s |
+
+So batches gained nothing where the link is the limit, which stays about 90% full. Sixteen cold replicas of 512 MiB at 1 Gbit/s took 1.85 and 1.93 times one link's time.
+The cold reload was not traced. No scan reads ahead for it, and its cuts by columns touch pages of the whole file in small reads. Asking the kernel to read ahead is the thing to try.
+
 ## Wrong guesses, and what lost
 
 - **Huge pages.** Each `MADV_COLLAPSE` waits for every core, so I took that for the limit. Asking for four or eight pages at once (`huge-pages-in-runs.patch`) took a bare copy from 0.85 to 0.55 ms a chunk on crowded cores.

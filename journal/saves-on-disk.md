@@ -78,10 +78,11 @@ That copy takes 0.09 s a GiB on 8 quiet cores, so I expect about 1.15. **That ha
 
 With no limit on the link and a quiet host, in s, for three rounds of one run after a first:
 
-| `durable=False` | 0.8.0, two runs | Now, with [huge pages in runs](filling-the-link.md#wrong-guesses-and-what-lost) |
-|---|---|---|
-| One copy | 0.073 to 0.114 | 0.088 to 0.102 |
-| Two copies | 0.41 to 0.45 | 0.46 to 0.52 |
-| A restore over the link | 0.27 to 0.34 | 0.32 to 0.36 |
+| `durable=False` | 0.8.0 | Now | With `sending-from-a-mapping.patch` |
+|---|---|---|---|
+| One copy | 0.078 to 0.084 | 0.074 to 0.099 | 0.074 to 0.078 |
+| Two copies | 0.40 to 0.43 | 0.42 to 0.45 | 0.43 to 0.46 |
+| A restore over the link | 0.30 to 0.33 | 0.35 to 0.36 | 0.32 to 0.33 |
 
-So a copy between hosts may be a tenth slower than on 0.8.0. `sending-from-a-mapping.patch` saves the sender one copy under TLS. On crowded cores it showed no gain, so it is not applied.
+So saves are within 5% of 0.8.0, and that restore is about 14% slower. The patch saves the sender one copy under TLS, and wins back half. It is not applied, since the tests of saves have not run on it.
+With [huge pages in runs](filling-the-link.md#wrong-guesses-and-what-lost), two copies took 0.46 to 0.52 s on another machine, where 0.8.0 took 0.41 to 0.45.
