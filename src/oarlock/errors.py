@@ -65,7 +65,25 @@ class Unavailable(OarlockError):
 
 
 class ResourceExhausted(OarlockError):
-    """A process ran out of descriptors, threads, memory or file size. Nothing was half done."""
+    """A process ran out of descriptors, threads, memory or file size. Nothing was half done.
+
+    A local session's processes inherit the controller's limits:
+
+    - `ulimit -n` covers the connections of a start, pushes, `status()`, the store and streams.
+    - `ulimit -u`, or a cgroup's `pids.max`, covers the threads of a start, pushes, streams and `aio`.
+    - `ulimit -v` covers every thread's stack, every stream, and each value that is sent or fetched.
+    - `ulimit -f` covers shared memory: each stream's queues (16 MiB, and 1 MiB for each of a host's workers),
+      its collectives (up to 17 MiB for each), and values that workers share or keep.
+
+    Commands on an open stream, and `close()`, need no new descriptor or thread unless they push a large
+    value.
+
+    A push, a fetch, `status()`, the store, `aio` and the controller's part of `stream()` raise this error,
+    and the session lives. A start may raise `OutOfResources` or `FleetFull` instead. In a command, or as a
+    worker sends a result, it is a `CommandError`. `OutOfResources` ends the generation where something was
+    half delivered: a host cannot open a stream, a worker cannot go on with a collective or message that
+    others wait for, or a process has no memory for commands or replies in flight.
+    """
 
 
 class ChannelError(OarlockError):
