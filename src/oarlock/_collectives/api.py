@@ -34,7 +34,36 @@ def store() -> Store:
 
 
 def busy(timeout_s: float) -> AbstractContextManager[None]:
-    """Declares long work: inside the block, this worker does not count as stuck for `timeout_s`."""
+    """Declares long work: inside the block, this worker does not count as stuck for `timeout_s`.
+
+    It works only on the command's own thread. It also covers members that wait for store keys on that stream
+    meanwhile, and idle ones whose next command waits for room behind it. It covers this worker's other
+    streams while they, or a pool or joined thread of their command, wait for its GIL. docs/promises.md has
+    the limits, and these are the exact rules for when they apply.
+
+    Workers wait for a worker that their collective, send or receive needs. They wait for one that is still in
+    a command which they have finished, if it held a shared collective. They also wait for one that is 16,384
+    commands behind them, or whose full queue leaves them idle. A chain of waits is charged to its root.
+
+    Other ranks' commands and dropped refs are not progress. For a worker with no command to run, the arrival
+    of its next one, or of a value for that, is progress. Workers owe progress for commands that wait in the
+    controller only while withdrawals go on.
+
+    A command that waits for another stream, or for other workers, is not charged `command_timeout_s` while
+    earlier commands there make progress. At an `exclusive` block, each of those must end within that time.
+
+    Other threads hide no hang. Their progress counts for the command while it waits in their `join`, or for
+    their job in a `ThreadPoolExecutor` (also through `asyncio`) or a `ThreadPool`. A job that is ahead of
+    that one counts through its first message or collective. Otherwise their progress counts towards other
+    ranks' threads. It counts towards another rank's command only if they share their latest collective with
+    it, or had the last message with it and have not since repeated another. Their collectives also put off
+    `command_timeout_s`.
+
+    A push waits for a worker whose steps keep the GIL, for up to `command_timeout_s` at a time. Its link is
+    timed whenever the worker waits for bytes, or has just answered. A link that is still silent after any
+    process has held its GIL is charged with that time. Limits count running time, while the bound of 9 s
+    counts the wall clock.
+    """
     return current_health().busy(timeout_s)
 
 
