@@ -32,7 +32,26 @@ SKIP = _Skip.SKIP
 
 @dataclass(frozen=True)
 class Split:
-    """How `load_checkpoint` divides one tensor among workers. Raises `ValueError` or `TypeError`."""
+    """How `load_checkpoint` divides one tensor among workers. Raises `ValueError` or `TypeError`.
+
+    A known projection needs `heads` if `config.json` is absent, unreadable or does not account for its shape.
+    Convolutions count too: only a name with `expert`, `moe` or `switch` in it makes a leading axis a stack of
+    experts, which can be split as well. Give the tensors of one attention or feed-forward block the same
+    `heads`, `kv_heads` and `ranks`. BLOOM, Falcon, GPT-NeoX, InternLM2, CodeGen, MiniMax and gpt-oss are
+    known to interleave their fused tensors, so a `layout` or `parts` that would part those is refused.
+
+    In a quantized layer:
+
+    - A bias is split on axis 0 with the outputs. A scale for the whole tensor and `weight_shape` stay whole,
+      and so does a scale for each output when the inputs are split.
+    - A scale cannot be cut if its weight is in a file that the call does not load.
+    - `heads=N` deals out N whole blocks that do not divide evenly among the ranks. Heads that share a block
+      of FP8 each get its scale.
+    - The call's `dtype` converts a scale only to a wider type that holds it exactly, in any format. This
+      `dtype` can round a scale, but not to float16, and not an E8M0 scale to zero.
+    - Bits and block sizes come from the tensors and `config.json`, or else from `hf_quant_config.json`,
+      `quantize_config.json` or `quant_config.json`.
+    """
 
     axis: int | None = None
     """None gives each worker the whole tensor."""
