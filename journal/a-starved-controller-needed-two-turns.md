@@ -33,3 +33,9 @@ I stopped a controller with signals, and let it run for 0.2 s at a time, while i
 The test that failed is unchanged. A controller that gets no core for 5 s still looks frozen, which is a known issue.
 
 **Tests.** tests/health/test_heartbeat.py, and `test_a_member_that_runs_only_now_and_then…` in tests/store/test_store_lease.py.
+
+## What the quicker heartbeat uncovered
+
+The simulation's seed 29 then had an error come after over 10 s. A controller with a silent link to the store was paused, ran just long enough for one heartbeat, and was paused again.
+The monitor took two heartbeats with no report for a held GIL, which excuses a link. Before, that controller had sent no heartbeat in its short turn, and so was called frozen; in another phase it would have had the same excuse.
+Now a held GIL counts only once a heartbeat has come *on time* with no report. I had landed the first change after only a quarter of the tests of health, and CI's script found this.

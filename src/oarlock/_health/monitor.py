@@ -9,6 +9,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 from functools import partial
 
@@ -62,6 +63,7 @@ class Monitor:
         self._echoed_at = self._beat_sent_after = now
         """Dates err late by a link's delay, but no heartbeat is sent before the last one's echo."""
         self._controller_stalls, self._controller_is_stalled = Pauses(), False
+        self._stall_seen_at = -math.inf
         self._heartbeat: tuple[int, int] | None = None
         self._reports, self._owes_echo = 0, False
         self._silent_link: tuple[Cause, float] | None = None
@@ -95,10 +97,12 @@ class Monitor:
         self._beat_sent_after, self._echoed_at = self._echoed_at, now
         was_stalled = self._controller_is_stalled
         self._controller_is_stalled = self._beat_at - self._reported_at > PAUSE_S
-        # A stall that begins with a gap in the heartbeats too is, so far, only a pause.
-        if self._controller_is_stalled and (was_stalled or self._beat_at - before <= PAUSE_S):
+        # Until a heartbeat has come on time with no report, the gaps are only pauses.
+        is_seen = self._stall_seen_at > self._reported_at or self._beat_at - before <= PAUSE_S
+        if self._controller_is_stalled and is_seen:
             start = before if was_stalled else self._beat_at - 2 * PING_S
             self._controller_stalls.add(start, self._beat_at)
+            self._stall_seen_at = self._beat_at
 
     def hear_controller(self, report: ControllerReport, now: float) -> None:
         clock, link = self._controller, report.silent_link
