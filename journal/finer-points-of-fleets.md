@@ -46,3 +46,9 @@ The manual says what a user must know. These details held in 0.9.0 too, but they
 - **The line.** A session waits at the hosts where it found slots, and at up to 16 full ones. One process's recoveries wait at up to 256 more between them. New sessions are ordered by their controllers' clocks. A supervisor keeps its place between attempts, until 30 s have brought it no more slots. The extra 6 s apply if enough slots are free and those ahead are still taking theirs. While a recovery waits, a program that has found a host dead or silent leaves that host to it for 12 s.
 - **A search** begins with 16 hosts, or for a further replica with 3 where it has seen room. While it waits, it asks about 150 more each second. It can take 6 s longer if most hosts have not answered, or any in a fleet of under 256. It goes on while any of the last 256 new hosts has had free slots, and a busy controller takes as long as it needs to hear 128 hosts.
 - **One process's searches** take turns, four at a time, with at most 256 connections being opened, and share what they learn. In a list of over 64 hosts, five agents, chosen by their names, keep hints of freed slots. If those are lost, searches only ask more hosts.
+
+## Records
+
+- A record of a later format raises `Refused`, and is left as it is. So does an update if the record was deleted, or replaced by an older one, while its program ran.
+- While a recorded function is missing, a lone program's `replace()` is recorded too, and then raises.
+- A clean `close` frees a program's slots at once. Sessions of other names see the slots that hosts keep as set aside.
