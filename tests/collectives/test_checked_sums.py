@@ -78,3 +78,27 @@ def test_the_same_holds_without_avx_512():
         command, env=os.environ | {"OARLOCK_CRC_BITS": "256"}, capture_output=True, text=True
     )
     assert done.returncode == 0, done.stdout
+
+
+@pytest.mark.parametrize("bits", ["128", "256", "512"])
+def test_an_input_that_another_thread_changes_is_not_taken_for_damage(bits):
+    program = """if True:
+        import threading, numpy as np, oarlock
+
+        def work():
+            def change():
+                while not is_over.is_set():
+                    np.add(x[1:], 1, out=x[1:])
+
+            x, is_over = np.ones(60_000, np.float32), threading.Event()
+            (thread := threading.Thread(target=change)).start()
+            try:
+                return {float(oarlock.allreduce(x)[0]) for _ in range(100)}
+            finally:
+                is_over.set()
+                thread.join()
+
+        with oarlock.Session(2) as session:
+            assert session.call(work).gather() == [{2}, {2}]
+    """
+    subprocess.run([sys.executable, "-c", program], env=os.environ | {"OARLOCK_CRC_BITS": bits}, check=True)

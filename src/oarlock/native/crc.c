@@ -69,6 +69,8 @@ enum { AHEAD = 4096 };
     FOLDER(by_##bits##_bits, prefix##_storeu_si##bits, __VA_ARGS__) \
     FOLDER(by_##bits##_bits_past_cache, prefix##_stream_si##bits, __VA_ARGS__)
 FOLDERS(128, _mm, "sse4.2,pclmul", __m128i, _mm_clmulepi64_si128, , by16, crc_by_64_bytes)
+FOLDERS(256, _mm256, "avx2,vpclmulqdq", __m256i, _mm256_clmulepi64_epi128, _mm256_broadcastsi128_si256, by32,
+        by128)
 FOLDERS(512, _mm512, "avx512f,vpclmulqdq", __m512i, _mm512_clmulepi64_epi128, _mm512_broadcast_i32x4,
         crc_by_64_bytes, by256)
 
@@ -81,29 +83,24 @@ __attribute__((NARROW, always_inline)) static inline __m256i fold(__m256i lane, 
     return _mm256_clmulepi64_epi128(lane, k, 0x00) ^ _mm256_clmulepi64_epi128(lane, k, 0x11);
 }
 
-#define IN_TURNS(name, store)                                                                           \
-    __attribute__((NARROW)) static uint32_t name(uint32_t state, const uint8_t *from, size_t size,      \
-                                                 uint8_t *to) {                                         \
-        if (size < 256) return by_words(state, from, size, to);                                         \
-        __m256i lanes[4] = {0};                                                                         \
-        for (; size >= 256; size -= 256)                                                                \
-            _Pragma("GCC unroll 2") for (int i = 0; i < 4; i += 2, from += 128, state = 0) {            \
-                if (size > AHEAD + 128)                                                                 \
-                    __builtin_prefetch(from + AHEAD), __builtin_prefetch(from + AHEAD + 64);            \
-                const __m256i_u *next = (const __m256i_u *)from;                                        \
-                uint64_t line = state, word;                                                            \
-                for (int at = 0; at < 64; at += 8)                                                      \
-                    line = CRC_WORD(line, *(uint64_t *)memcpy(&word, from + at, 8));                    \
-                lanes[i] =                                                                              \
-                    fold(lanes[i], by256) ^ next[2] ^ _mm256_zextsi128_si256(_mm_cvtsi32_si128(line));  \
-                lanes[i + 1] = fold(lanes[i + 1], by256) ^ next[3];                                     \
-                for (int at = 0; to && at < 4; at++, to += 32) store((void *)to, next[at]);             \
-            }                                                                                           \
-        __m256i last = fold(fold(lanes[0], by128) ^ lanes[2], by32) ^ fold(lanes[1], by128) ^ lanes[3]; \
-        return by_words(by_words(0, (uint8_t *)&last, sizeof last, NULL), from, size, to);              \
-    }
-IN_TURNS(by_256_bits, _mm256_storeu_si256)
-IN_TURNS(by_256_bits_past_cache, _mm256_stream_si256)
+/* It cannot copy: a second load of a source that changes meanwhile would disagree with the checksum. */
+__attribute__((NARROW)) static uint32_t in_turns(uint32_t state, const uint8_t *from, size_t size,
+                                                 uint8_t *to) {
+    if (to || size < 256) return (to ? by_256_bits : by_words)(state, from, size, to);
+    __m256i lanes[4] = {0};
+    for (; size >= 256; size -= 256)
+        _Pragma("GCC unroll 2") for (int i = 0; i < 4; i += 2, from += 128, state = 0) {
+            if (size > AHEAD + 128) __builtin_prefetch(from + AHEAD), __builtin_prefetch(from + AHEAD + 64);
+            const __m256i_u *next = (const __m256i_u *)from;
+            uint64_t line = state, word;
+            for (int at = 0; at < 64; at += 8)
+                line = CRC_WORD(line, *(uint64_t *)memcpy(&word, from + at, 8));
+            lanes[i] = fold(lanes[i], by256) ^ next[2] ^ _mm256_zextsi128_si256(_mm_cvtsi32_si128(line));
+            lanes[i + 1] = fold(lanes[i + 1], by256) ^ next[3];
+        }
+    __m256i last = fold(fold(lanes[0], by128) ^ lanes[2], by32) ^ fold(lanes[1], by128) ^ lanes[3];
+    return by_words(by_words(0, (uint8_t *)&last, sizeof last, NULL), from, size, NULL);
+}
 #endif
 
 ON_IMPORT(module) {
@@ -117,7 +114,7 @@ ON_IMPORT(module) {
     if (bits >= 128 && __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("pclmul"))
         crc_bits = 128, best = by_128_bits, best_past_cache = by_128_bits_past_cache;
     if (bits >= 256 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("vpclmulqdq"))
-        crc_bits = 256, best = by_256_bits, best_past_cache = by_256_bits_past_cache;
+        crc_bits = 256, best = in_turns, best_past_cache = by_256_bits_past_cache;
     if (bits >= 512 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq"))
         crc_bits = 512, best = by_512_bits, best_past_cache = by_512_bits_past_cache;
 #elif defined(WORDS)
