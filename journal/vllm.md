@@ -26,6 +26,9 @@ Every rank samples its own next input, and vLLM trusts them to agree. Unlike pro
 - **Its tensor-parallel group opens a ZeroMQ socket between hosts,** besides gloo. Without that queue it falls back to torch, and so to Oarlock.
 - **The first session to be warm need not be the one that serves,** because `update` begins with a standby. The log now names both.
 - **New workers loaded whatever the model's folder now held,** so a deploy followed by a fault continued texts on another model. Workers now checksum the tensors as they read them. Afterwards is too late, since vLLM packs them into native objects.
+- **A cache that is computed again can differ in its last bits,** as after any preemption in vLLM. In bfloat16 that changed 7 of 10 texts in one run, and all 10 in another.
+- **A request that loses steps may be their cause.** After two at the same token, or four in all, it runs alone until its next token.
+- **A compiled model restarts slowly,** because vLLM fails to load its saved graph.
 
 ## The speed on one host
 
