@@ -13,8 +13,11 @@ import oarlock
 from oarlock._controller.placement.connectors import Connector
 from oarlock._host.event_log import MAX_ENDINGS
 from oarlock._io import handshake
-from oarlock._io.frames import decoder_for
+from oarlock._io.byte_stream import deadline
+from oarlock._io.channel import Channel
+from oarlock._io.frames import decoder_for, pack
 from oarlock._io.secret import load_secret
+from oarlock._protocol import records
 from oarlock._protocol.agent import HOST_STATUS
 from tests.support import sessions as rig
 from tests.support.fleet import agent, status_of, until
@@ -122,7 +125,13 @@ def test_status_and_drain_work_across_versions_and_sessions_do_not(monkeypatch):
         monkeypatch.setattr(handshake, "SOFTWARE", f"Oarlock 9.9.9 on Python 3.{sys.version_info.minor + 1}")
         assert ask("drain", decoder_for(OlderStatus)).draining
         assert not ask("undrain", decoder_for(OlderStatus)).draining
+        watch = deadline(30, "its answer")
+        stream = Connector(host, load_secret()).open(handshake.Hello(records.ROUTE), watch)
+        with contextlib.closing(Channel(stream)) as channel:
+            channel.post(pack(records.Note("chat", "a program", version="v2")))
+            channel.next(watch)
         status = ask("status", HOST_STATUS)
+        assert [each.version for each in status.records] == ["v2"]
         assert (status.version, status.leases[0].generation) == (theirs, session.generation)
         with pytest.raises(oarlock.Refused, match=r"9\.9\.9"):
             oarlock.Session(1, hosts=[host])

@@ -54,7 +54,7 @@ if TYPE_CHECKING:
 MAX_HELLO_BYTES = 1 << 16
 HANDSHAKE_TIMEOUT_S = 10
 """A listener drops a connection that has not said its hello by then."""
-ANY_VERSION_ROUTES = frozenset({"status", "logs", "drain", "undrain", "stack", "holds", "shards"})
+ANY_VERSION_ROUTES = frozenset({"status", "logs", "drain", "undrain", "stack", "holds", "shards", "record"})
 """What operators and saved values need while a fleet is upgraded a host at a time. Agents run none of it."""
 
 _MAGIC, _TLS_MAGIC = b"OARLOCK\n", b"OARLOCK+"
