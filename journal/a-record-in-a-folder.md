@@ -45,6 +45,14 @@ At first only a kill or silence kept the slots. But most programs die of an exce
 
 The program also lists where its sessions are. Its successor asks those hosts first, with the same layout, so it finds the slots and the shards in a fleet of any size.
 
+## `oarlock release` beside a program
+
+A model's check of the manual found a loss. `release` freed a record's saved weights under a supervisor that had not yet been used, since nothing reached the hosts before its first session. It also freed slots and shards a second after a program's end.
+
+Now a program shows its hosts that it lives from the moment it opens the record, and `release` frees nothing while any host has heard from one within 20 s.
+With no session, the program repeats its note every 2 s, and renews the claims of updates that it has not loaded. With one, agents count its reservation, so no handshakes run beside the steps.
+It renews such a claim only if it has just read the record, since a renewal after the update's replacement would keep the values for good. The cost is that a supervisor polls etcd before its first use.
+
 ## Measured
 
 From the kill until all 8 replicas of 4 workers have given a checked answer, with a set-up of 2 s and shards of 16 MiB. The aim is 5 s. The time includes the next program's start and imports. In no run did the rival get a slot.

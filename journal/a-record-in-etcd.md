@@ -36,7 +36,8 @@ A refused connection is not taken for a denial, since a firewall can give one. A
 
 ## Smaller choices
 
-- **Changes take turns,** by a field of the record. Without that, the loser of a race would learn of it only after running its function, and lose a session. A turn is taken from its holder only once that is gone.
+- **Changes take turns,** by a field of the record. Without that, the loser of a race would learn of it only after running its function, and lose a session. A turn is taken from its holder only once that is gone, and the taker has seen the turn for 10 s.
+  A program between sessions looks gone, so without that wait a good update after `eject()` was refused. A program that dies with the turn now delays the next change by those 10 s.
 - **A program that fails to follow keeps its old version,** and says why in its key. Dropping its sessions would turn one bad update into an outage of every other program.
   At first one with no session went straight to the recorded version, to answer sooner. An independent check, run by a model, gave it one replica: the failed update cost that, and nothing served again.
   Now only a program that has never served, or was judged gone, does so. The same check found that a program which closed while it followed called that a failure, and so failed the other's update.

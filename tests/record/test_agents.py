@@ -1,5 +1,6 @@
 """Agents keep a lost program's slots for its name, and its weights until the record lets go of them."""
 
+import contextlib
 import json
 import os
 import pickle
@@ -10,9 +11,10 @@ import pytest
 
 import oarlock
 from oarlock._host.kept_slots import KeptSlots
-from oarlock._protocol.records import KEPT_SLOTS_S
+from oarlock._protocol.records import GONE_S, KEPT_SLOTS_S
 from tests.record import service
 from tests.record.service import answers, ask, become, checkpoint, load, restore_from_file, supervisor_for
+from tests.support.etcd import cluster, needs_etcd
 from tests.support.fleet import cli, leased, status_of, until
 
 
@@ -114,6 +116,7 @@ def test_recorded_shards_are_not_evicted_until_they_are_released(tmp_path, monke
             assert second("ask(supervisor)") == 2
             second.kill()
         until(lambda: not any(leased(fleet.hosts)), 60)
+        until(lambda: not status_of(fleet.hosts[0]).records[0].is_heard, 120)
         assert cli("release", "chat", "--hosts", fleet.hosts[0]).returncode == 0
         assert not status_of(fleet.hosts[0]).records
         oarlock.Session(1, hosts=fleet.hosts).close()
@@ -152,3 +155,44 @@ def test_saved_weights_outlast_their_saver_and_the_program_until_the_record_lets
             in_memory.release().result()
         until(lambda: cli("release", "chat", "--hosts", ",".join(fleet.hosts)).returncode == 0, 90)
         until(lambda: values(fleet.hosts) == 0)
+
+
+def try_release(hosts):
+    return cli("release", "chat", "--hosts", ",".join(hosts))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("store", ["folder", pytest.param("etcd", marks=needs_etcd)])
+def test_release_frees_nothing_beside_a_program_that_has_had_no_session(tmp_path, store):
+    def is_heard():
+        has_claim = any(each.supervisors for each in status_of(holder).saved.listed)
+        return has_claim and status_of(server).records[0].is_heard
+
+    with oarlock.local_fleet(2, 1) as fleet, contextlib.ExitStack() as stack:
+        where = stack.enter_context(cluster(tmp_path / "etcd", 1)).url if store == "etcd" else tmp_path
+        holder, server = fleet.hosts
+        with supervisor_for(where, hosts=[server]) as first:
+            first.update(load, saved := service.save([holder], 7), key="w")
+            saved.release().result()
+            until(lambda: first._recorder._book.latest.hosts, 60)
+        with supervisor_for(where, hosts=[server]) as second:
+            time.sleep(GONE_S + 2)  # By now hosts count the first as gone.
+            until(is_heard, 60)
+            for hosts in ([holder], [server]):
+                refused = try_release(hosts)
+                assert refused.returncode and "nothing was freed" in refused.stderr and not refused.stdout
+            assert not any(leased(fleet.hosts)) and ask(second) == 7
+
+
+@pytest.mark.long
+def test_release_waits_from_a_programs_end_and_not_from_its_last_change(tmp_path):
+    with oarlock.local_fleet(1, 1) as fleet:
+        with service.program(tmp_path, hosts=fleet.hosts) as program:
+            assert program("ask(supervisor)") == 0
+            time.sleep(GONE_S / 2)
+            alive_at = time.monotonic()
+            program.kill()
+        while try_release(fleet.hosts).returncode:
+            assert time.monotonic() < alive_at + 120
+            time.sleep(2)
+        assert time.monotonic() - alive_at > GONE_S * 0.75 and not status_of(fleet.hosts[0]).records

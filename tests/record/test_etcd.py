@@ -242,6 +242,39 @@ def test_an_update_that_waits_for_another_program_can_be_closed_and_outlives_a_f
         until(lambda: other("ask(supervisor)") == 2, 60)
 
 
+def test_a_program_that_is_between_sessions_keeps_its_turn(etcd, hosts, monkeypatch):
+    def set_up_later(*args, real=recorder.Recorder.note_start):
+        if args[0] is one._recorder:
+            assert go.wait(120)
+        real(*args)
+
+    def take_turn_later(self, seconds, real=recorder.Recorder._pause):
+        if self is other._recorder:
+            go.set()
+        real(self, seconds)
+
+    go = threading.Event()
+    monkeypatch.setattr(recorder, "_STARTING_S", 200)
+    with (
+        supervisor_for(etcd.url, hosts=hosts) as one,
+        supervisor_for(etcd.url, hosts=hosts) as other,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        assert ask(one) == ask(other) == 0
+        until(lambda: other._recorder._book.latest.serial == one._recorder._book.latest.serial, 60)
+        monkeypatch.setattr(recorder.Recorder, "note_start", set_up_later)
+        monkeypatch.setattr(recorder.Recorder, "_pause", take_turn_later)
+        with one.use() as model:
+            model.session.close()
+        updating = pool.submit(one.update, note, 1)
+        until(lambda: one._recorder._book.latest.turn, 60)
+        other._recorder._live_others(lambda *_: True)  # As when it waits for others to take a change.
+        other.update(note, 2)
+        updating.result()
+        with one.use() as model:
+            assert model.notes == [(1,), (2,)]
+
+
 def test_a_large_record_goes_in_pieces_and_a_damaged_one_is_left_alone(etcd):
     with supervisor_for(etcd.url + "/team/a") as supervisor:
         for letter in "abc":

@@ -10,7 +10,7 @@ from oarlock._io.frames import Frame, pack, unpack
 from oarlock._io.handshake import Admission, Answer, Hello
 from oarlock._io.loop import Connection, Loop
 from oarlock._protocol.agent import LAPSE_S, label_of
-from oarlock._protocol.records import NOTE, Note, RecordStatus
+from oarlock._protocol.records import GONE_S, NOTE, Note, RecordStatus
 from oarlock._protocol.timing import now_s
 
 MAX_NOTES = 4096
@@ -39,19 +39,26 @@ class RecordNotes:
         last, _ = self._by_name.pop(note.name, (note, 0))
         if not note.sender:
             self._reservations.let_go_of_kept(label_of(note.name))
+            self._reservations.programs_heard_s.pop(label_of(note.name), None)
         else:
             is_late = last.serial > note.serial and (last.sender == note.sender or not note.is_fresh)
             note = last if is_late else note
             self._by_name[note.name] = note, now_s()
+            self._reservations.programs_heard_s[label_of(note.name)] = now_s()
         self._cache.change_pins(note.name, dict.fromkeys(note.shards, True))
         if len(self._by_name) > MAX_NOTES:
             self._take(Note(next(iter(self._by_name))))
 
     def status(self) -> list[RecordStatus]:
-        slots = self._reservations.kept
+        slots, heard_s = self._reservations.kept, self._reservations.programs_heard_s
         return [
             RecordStatus(
-                name, now_s() - at, note.version, self._cache.bytes_of(note.shards), slots[label_of(name)]
+                name,
+                now_s() - at,
+                note.version,
+                self._cache.bytes_of(note.shards),
+                slots[label_of(name)],
+                now_s() - heard_s[label_of(name)] < GONE_S,
             )
             for name, (note, at) in self._by_name.items()
         ]

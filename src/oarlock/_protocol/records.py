@@ -1,4 +1,4 @@
-"""What agents are told of a service's record. They keep that in memory, and nothing depends on it but speed.
+"""What agents are told of a service's record. They keep that in memory.
 
 Programs and agents of different versions exchange it, so a new field needs a default.
 """
@@ -12,6 +12,8 @@ from oarlock._io.frames import decoder_for
 ROUTE = "record"
 """Of connections to the agent's port. One `Note` follows, which is answered with True."""
 KEPT_SLOTS_S = 60.0
+GONE_S = 20.0
+"""`oarlock release` leaves a record alone until no host has heard from its programs for this long."""
 _CLAIMS = "record of "
 
 
@@ -38,6 +40,8 @@ class RecordStatus(Struct):
     kept_bytes: int = 0
     kept_slots: int = 0
     """Those of a program that was lost."""
+    is_heard: bool = False
+    """A program of that name has sent a note, or had a session here, within `GONE_S`."""
 
 
 NOTE, NOTED = decoder_for(Note), decoder_for(bool)

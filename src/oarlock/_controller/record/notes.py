@@ -53,6 +53,14 @@ class Notes:
         self._unanswered.add(tell)
         holds_client().soon(tell)
 
+    def repeat(self, record: Record) -> None:
+        """Shows its hosts that this program lives. A host that misses that is not dialled again."""
+        if record.serial > self._note.serial:
+            self.tell(record)
+        elif self._note.sender:
+            for host in {*self.hosts, *record.hosts}:
+                holds_client().soon(partial(self._dial, host, load_secret(), self._note, _MOST_DIALS))
+
     def wait(self, timeout_s: float) -> None:
         """Until each host has answered, or failed once."""
         overdue = time.monotonic() + timeout_s

@@ -32,6 +32,7 @@ from oarlock._controller.record.calls import entry_of, saves_of, update_of
 from oarlock._controller.record.claims import RecordsClaim, release
 from oarlock._controller.record.format import Entry, Program, Record, Turn
 from oarlock._controller.record.notes import Notes
+from oarlock._controller.record.presence import Presence
 from oarlock._controller.record.programs import Programs
 from oarlock._controller.record.serving import Serving
 from oarlock._controller.record.store import PROGRAMS
@@ -52,15 +53,15 @@ _POLL_S, _LOOK_S, _SURVEY_S = 0.2, 0.02, 0.5
 _UNHEARD_S = 30.0
 """For a program to show that it has seen a change. By then the hosts of a silent one have ended it."""
 _STARTING_S = 10.0
-"""A program that has the turn, but has listed no session, keeps it for this long."""
+"""A program keeps its turn for this long even if it seems gone, since it may be between sessions."""
 _FIRST_RETRY_S, _LAST_RETRY_S = 5.0, 300.0
 _NOTES_S, _MOST_HOSTS = 0.25, 1024
 _RECORDED = "The change is in the record, so every session that starts from now on gets it."
 _log = logging.getLogger("oarlock")
 
 
-def _may_be_gone(holder: str, waited_s: float, name: str, program: Program) -> bool:
-    return name == holder and (bool(program.sessions) or waited_s > _STARTING_S)
+def _may_be_gone(holder: str, is_new: bool, name: str, _: Program) -> bool:
+    return name == holder and not is_new
 
 
 def _is_behind(serial: int, _: str, program: Program) -> bool:
@@ -77,7 +78,7 @@ class Recorder:
         scheduler: Scheduler[Any],
         longest_wait_s: float,
     ) -> None:
-        """A folder is locked and read at once. A server is not asked until the supervisor is used."""
+        """A folder is locked and read at once. A server is asked in the background."""
         self._name, self._roster, self._builder, self._scheduler = name, roster, builder, scheduler
         self._longest_wait_s, self._book = longest_wait_s, Book(open_store(where, name), name)
         with contextlib.ExitStack() as undo:
@@ -103,6 +104,9 @@ class Recorder:
         self._retry: tuple[int, float, float] = 0, 0, 0
         """A serial that could not be served, when to try it again, and the last pause."""
         self._problem, self._pid = "", os.getpid()
+        self._presence = Presence(self._book, self._notes, self._serving, roster, builder)
+        if self._book.store.is_shared:
+            self._start()
 
     # For the program's threads.
 
@@ -263,6 +267,8 @@ class Recorder:
                     self._calls.popleft()
                 if self._is_open:
                     self._look()
+                else:
+                    self._presence.glance()
                 with contextlib.suppress(queue.Empty):
                     self._news.get(timeout=0 if self._calls else _POLL_S)
             self._leave()
@@ -438,12 +444,16 @@ class Recorder:
         began, is_shared = time.monotonic(), self._book.store.is_shared
         self._book.change(lambda record: record)  # This waits through an election.
         self.open()
+        seen, seen_at = None, began
         while call.is_waiting:
             left, waited_s = self._keep_up(is_asked=True).turn, time.monotonic() - began
-            holder = left.program if left and is_shared else ""
-            if holder and (live := self._live_others(partial(_may_be_gone, holder, waited_s)).get(holder)):
+            seen, seen_at = left, seen_at if left == seen else time.monotonic()
+            holder = left.program if left and is_shared and left.program != self._programs.id else ""
+            is_new = time.monotonic() < seen_at + _STARTING_S
+            live = self._live_others(partial(_may_be_gone, holder, is_new)).get(holder) if holder else None
+            if live or (holder and is_new):
                 if waited_s > self._longest_wait_s:
-                    who = self._describe(holder, live)
+                    who = self._describe(holder, live) if live else " try again"
                     raise Overdue(f"nothing was changed, since another change took {waited_s:.0f} s:{who}")
                 self._pause(_POLL_S)
             elif self._has_turn(record := self._book.change(take), entry):
