@@ -924,3 +924,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A starved controller needed two turns for everything](a-starved-controller-needed-two-turns.md) | For a heartbeat, and for the store's lease |
 | [`serve` between two machines](serve-between-two-machines.md) | On several streams it falls behind where bare sockets do not, and sends 2.5 times the packets. |
 | [Several programs share a record in etcd](a-record-in-etcd.md) | Agents, and not a lease, say which programs are live, so all serve on without etcd. |
+| [A checksum read its source twice](a-checksum-read-its-source-twice.md) | From a review of new native code and changed tests. One test has its bound back. |

@@ -42,7 +42,7 @@ With 64 workers on 8 hosts of 4 cores, all of them gave −12, −12 and −5% a
   With packets of 9,000 bytes it was −12 to +8%. A network card was not timed, and links with a round trip of 128 µs or more do not use it.
 - **No peeking.** [TLS keeps `poll` true](the-owner-of-a-link-encrypts-it.md) with a second system call for each read. A collective polls only after a short read, and so does not need that.
 - **Unpacking** patched a block in memory and then loaded it whole, which stalled. Alone, 15,360 numbers went from 4.0 to 1.7 µs for the benchmark's integers, and from 8.3 to 5.5 for normal ones. Adding and rounding them went from 4.2 to 2.4.
-- **Checksums** without AVX-512 now give every other line to the CRC instruction. Alone they went from 19 to 24 GB/s, and with a copy from 20 to 23. These two items' own figures are from a Zen 4 held to AVX2.
+- **Checksums** without AVX-512 now give every other line to the CRC instruction. Alone they went from 19 to 24 GB/s, and with a copy from 20 to 23, which [had to be undone](a-checksum-read-its-source-twice.md). These two items' own figures are from a Zen 4 held to AVX2.
 
 ## What lost
 

@@ -271,7 +271,7 @@ def test_scans_that_wait_for_senders_give_up_the_only_thread_for_reads(file, mon
         assert session.call(digest, session.load_checkpoint(file)).get() == digest(weights)
 
 
-def test_a_session_that_comes_later_has_the_first_hash_ahead_of_its_senders(fleet, file, monkeypatch):
+def test_a_session_that_comes_later_has_the_first_hash_ahead_of_its_senders(fleet, file, monkeypatch, sent):
     def start_once_hashed(exchange, request, batches=None):
         if batches and exchange._generation is first._generation:
             has_begun.set()
@@ -294,6 +294,7 @@ def test_a_session_that_comes_later_has_the_first_hash_ahead_of_its_senders(flee
         assert has_begun.wait(60)
         for each, held in (late, late.load_checkpoint(file, keep=True)), (first, early.result()):
             assert each.call(digest, held).get() == digest({"w": WEIGHTS})
+    assert total(sent()) < 48  # A chunk that has left already does not leave again.
 
 
 def test_a_replica_that_waits_for_a_plan_has_it_hashed_ahead(fleet, file, monkeypatch):
