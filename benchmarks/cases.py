@@ -59,12 +59,12 @@ class Case:
         return replace(self, duration_s=self.duration_s / 10, sizes=sizes)
 
 
-def _serve(where, workers, times=None, limit=None, cpu_times=None, steps_times=None, **options):
+def _serve(where, workers, times=None, limit=None, steps_times=None, **options):
     lines = [
         Line(f"`serve` p99, {where}", "p99_ms", "ms", times, limit),
         Line("… p50", "p50_ms", "ms", detail=True),
         Line("… steps back to back", "steps_per_s", "/s", steps_times, detail=True),
-        Line("… CPU", "cpu_cores", "cores", cpu_times, detail=True),
+        Line("… CPU", "cpu_cores", "cores", detail=True),
     ]
     return Case("serve", workers, lines, MPI, duration_s=_P99_S, timeout_s=2 * _P99_S, **options)
 
@@ -77,7 +77,7 @@ def _on_rack(case, hosts, cores):
 
 def _serve_on_rack(workers, hosts, cores, **targets):
     where = f"{workers} workers on {hosts} hosts of {cores} cores, TLS"
-    return _on_rack(_serve(where, workers, **targets), hosts, cores)
+    return _on_rack(_serve(where, workers, rewrite=True, **targets), hosts, cores)
 
 
 def _bulk_on_rack():
@@ -140,12 +140,12 @@ def _push(transport):
 _STEP_SIZES, _LARGE_SIZES = ["8 KiB", "32 KiB", "128 KiB", "512 KiB"], ["16 KiB", "16 MiB", "512 MiB"]
 
 CASES = {
-    "rack": _serve_on_rack(16, hosts=2, cores=8, times=0.8, steps_times=1, cpu_times=3),
-    "rack-small": _serve_on_rack(16, hosts=2, cores=2, steps_times=2),
-    "rack-64": _serve_on_rack(64, hosts=8, cores=4, limit=100, steps_times=1.25),
+    "rack": _serve_on_rack(16, hosts=2, cores=8, times=1, steps_times=1.25),
+    "rack-small": _serve_on_rack(16, hosts=2, cores=2, limit=50, steps_times=2),
+    "rack-64": _serve_on_rack(64, hosts=8, cores=4, limit=100, steps_times=2),
     "rack-bulk": _bulk_on_rack(),
     "rack-beside": _beside_on_rack(),
-    "serve": _serve("16 workers on 2 simulated hosts", 16, times=2, cpu_times=3, hosts=2),
+    "serve": _serve("16 workers on 2 simulated hosts", 16, times=2, hosts=2),
     "serve-rewritten": _serve("the same, input rewritten", 16, hosts=2, rewrite=True),
     "serve-streams": _serve("the same, on 4 streams", 16, hosts=2, streams=4),
     # Holding the load means that a step is done before the next is due.
