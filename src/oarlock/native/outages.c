@@ -61,8 +61,10 @@ static void let_be(int fd) {
     set(fd, TCP_USER_TIMEOUT, 0);
 }
 
-static void hasten(int fd, int64_t stalled_ms, int64_t back_off_ms, int64_t now_ms) {
-    int64_t at_ms = FIRST_MS;
+static void hasten(int fd, int64_t stalled_ms, const struct tcp_info *info, int64_t now_ms) {
+    int64_t back_off_ms = info->tcpi_rto / 1000, at_ms = FIRST_MS;
+    /* Once the running timer has the first appointment, its timeout is only a danger to a paused process. */
+    if (stalled_ms - info->tcpi_last_data_sent + back_off_ms >= FIRST_MS) at_ms += STEP_MS;
     while (at_ms < stalled_ms + NOTICE_MS) at_ms += STEP_MS;
     /* The running timer is past changing. The next will be twice as long, and may be late. */
     bool is_needed = stalled_ms + 3 * back_off_ms > FIRST_MS - STEP_MS / 2 && at_ms <= LAST_MS;
@@ -97,7 +99,7 @@ static bool tend(int fd, int64_t now_ms) {
     int64_t stalled_ms = (busy_us - link->stalled_at_busy_us) / 1000;
     date_recovery(link, &info, stalled_ms, now_ms);
     bool is_stalled = !has_moved && LOOK_MS < stalled_ms && stalled_ms < LAST_MS + STEP_MS;
-    if (is_stalled && info.tcpi_retransmits) hasten(fd, stalled_ms, info.tcpi_rto / 1000, now_ms);
+    if (is_stalled && info.tcpi_retransmits) hasten(fd, stalled_ms, &info, now_ms);
     else let_be(fd);
     /* What had no route was never sent, and has a back-off of its own. This option sends it now. */
     if (is_stalled && info.tcpi_notsent_bytes) set(fd, TCP_NODELAY, 1);
