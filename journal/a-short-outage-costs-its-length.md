@@ -54,6 +54,19 @@ Nine sessions at a time, on three hosts with TLS, for each of the six pairs of m
 We did not find the cause of the 6.18 s. An outage of 2 s cost 3.0 s, and one of 5.5 s ended every session, as it should. No real old kernel was run, and neither was a link with a long round trip.
 The cost to `serve` was not measured. A look is one `getsockopt` for each link, on a thread that was waking anyway, but for four more wake-ups a second in a relay and about as many on a controller's heartbeat thread.
 
+## A pause at the first appointment
+
+CI's script once lost a session to an outage of 3.6 s: a link had closed itself, on a machine whose host was stealing time. The timeout for 4.25 s was raised only 0.35 s before it came, though its work was done
+when the retransmission at 3 s set the timer. It is now raised at the first look after that. To check it, I stopped all relays, stores and workers from 3.8 to 4.4 s after an outage of 3.6 s began.
+
+| Sessions that ended, of 6 in each trial | As an old kernel | 7.3 |
+|---|---|---|
+| Before | 6, 6*, 2, 5, 6 | 0, 6*, 2, 2, 2 |
+| After | 0, 5*, 0, 0, 0; and 0 in four more | 0, 5*, 0, 0, 0 |
+
+The starred trials came together, as a dozen test processes started, and sessions ended then in all ten runs on the machine, with or without the pause. I take that for a stall of the whole machine, as in one earlier trial.
+Outside those two moments, none of 192 sessions ended in 4.5 s. The later appointments still need their 0.35 s, so the promise is as it was.
+
 ## Still open: a lost carrier
 
 With a host's port down for 4.5 s, 4 sessions of 30 ended, all in one trial of five. None of 30 did at 3.6 to 4.1 s. We suspect ARP: Linux forgets its neighbours with the carrier, and asks again only once a second.
