@@ -258,7 +258,8 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
   [What stands between us and the targets](targets.md) ·
   [What the fixes of 0.6.0 cost](what-the-fixes-of-0.6-cost.md) ·
   [What the rules of 0.7.0 cost](what-the-rules-of-0.7-cost.md) ·
-  [The figures of 0.8.0](the-figures-of-0.8.md)
+  [The figures of 0.8.0](the-figures-of-0.8.md) ·
+  [The figures of 0.9.0](the-figures-of-0.9.md)
 - **Where time goes:**
   [Collectives beside MPI: what was tried, and what still loses](collectives-speed.md) ·
   [`serve` after the redesign: what was slow, and what still is](serve-after-the-redesign.md) ·
