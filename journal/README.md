@@ -927,4 +927,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [`serve` between two machines](serve-between-two-machines.md) | On several streams it falls behind where bare sockets do not, and sends 2.5 times the packets. |
 | [Several programs share a record in etcd](a-record-in-etcd.md) | Agents, and not a lease, say which programs are live, so all serve on without etcd. |
 | [A checksum read its source twice](a-checksum-read-its-source-twice.md) | From a review of new native code and changed tests. One test has its bound back. |
-| [A third check of 0.9.0](a-third-check-of-0.9.md) | The record is built, and `serve` draws level with Intel MPI. |
+| [A third check of 0.9.0](a-third-check-of-0.9.md) | The record is built, and `serve` matches Intel MPI's steps but not its p99. |

@@ -21,10 +21,13 @@ This covers the work from 469461b6: the record, shorter paths for sums, requests
 | [A wide all-to-all](all-to-all-through-envoys.md) | Applied. The expert step is level with Intel's, on 4 cores. | Met, but for that step |
 | [900 hosts](a-rack-in-a-large-fleet.md) | 94 moves, 3 late steps and a worst recovery of 11.2 s, on machines with heavy steal. No wrong answer or lost value. | Missed; 5,000 not run |
 
-docs/benchmarks.md has later runs of some. **What stands in the way** of `serve` is the cipher and exact partial sums: bare C takes 70% of our time. With 64 workers it is memory, which has no such measurement yet.
+**[Later runs](the-figures-of-0.9.md) were less kind,** and decide. On 2 × 8 cores the p99 was 22.3 to 23.6 ms, against Intel's 18.8 to 23.3. On 2 × 2 it was 59 to 67. With 64 workers we made 0.6 to 1.05 times Intel's steps, and may have lost a little against 0.8.0.
+At full size a shadow served after 84 to 109 ms, and a silent host cost 9.5 to 10.3 s. Both just miss.
+
+**What stands in the way** of `serve` is the cipher and exact partial sums: bare C takes 70% of our time. With 64 workers it is memory, which has no such measurement yet.
 
 **Two figures are over 10% worse than 0.8.0's:** a restore over TLS, by 14%, and the store between hosts, by about 10%. The second is probably its lease. [A patch](sending-from-a-mapping.patch) wins back half of the first, and is untested.
-The source grew by about 5,000 lines. The manual fell by about a quarter, and not by half; much of that moved to docstrings and to this journal.
+The source grew by 5,800 lines. The manual fell by about a quarter, and not by half; much of that moved to docstrings and to this journal.
 
 ## What the checks found
 
