@@ -6,6 +6,7 @@ import importlib.util
 from pathlib import Path
 
 import oarlock
+from tests.support import syntax
 
 PACKAGE = Path(oarlock.__file__).parent
 LAYERS = [
@@ -40,7 +41,7 @@ def _module_of(name):
 def _imports(path):
     """Includes those inside functions."""
     names = []
-    for node in ast.walk(ast.parse(path.read_bytes())):
+    for node in ast.walk(syntax.parse(path.read_bytes())):
         if isinstance(node, ast.Import):
             names += [alias.name for alias in node.names]
         elif isinstance(node, ast.ImportFrom):

@@ -11,6 +11,7 @@ import pytest
 import oarlock
 from oarlock import errors
 from tests.support import sessions as rig
+from tests.support import syntax
 
 NAMES = """
     ChannelError CollectiveMismatch CommandError ControllerLost FleetFull Group HostLost LinkFailed
@@ -89,7 +90,7 @@ def test_a_private_error_is_only_a_case_of_one_public_kind():
     """So a handler for a documented type catches it. A bare `Exception` is for the runtime's own jumps."""
     for path in set(Path(oarlock.__file__).parent.rglob("*.py")) - {Path(errors.__file__)}:
         for each in (
-            node for node in ast.walk(ast.parse(path.read_text())) if isinstance(node, ast.ClassDef)
+            node for node in ast.walk(syntax.parse(path.read_text())) if isinstance(node, ast.ClassDef)
         ):
             bases = [ast.unparse(base) for base in each.bases]
             if any(base in vars(errors) and base in oarlock.__all__ for base in bases):

@@ -10,6 +10,7 @@ import pytest
 
 import oarlock
 from oarlock._controller.commands import sequencer
+from tests.support import syntax
 from tests.support.steps import InSteps
 from tests.support.work import Log
 
@@ -48,7 +49,7 @@ def test_each_condition_of_issue_is_one_that_the_native_code_sees(local):
             return not node or all(map(is_seen, ast.iter_child_nodes(node)))
         return any(value is each for each in (*special, own.freed))
 
-    tree = ast.parse(textwrap.dedent(inspect.getsource(own.issue)))
+    tree = syntax.parse(textwrap.dedent(inspect.getsource(own.issue)))
     conditions = [node.test for node in ast.walk(tree) if hasattr(node, "test")]
     unseen = [ast.unparse(each) for each in conditions if not is_seen(each)]
     assert conditions and not unseen, "most calls would skip these: add each to `special`, or to issuing.c"
