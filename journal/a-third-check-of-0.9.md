@@ -62,5 +62,5 @@ A review of changed tests restored one bound. The tests of a shadow's giving way
 Others failed while their feature was being written, before it was merged. Last time's hang of a forked child did not recur in 500 runs.
 
 CI's whole script failed all three of its runs. The last, on the final source, failed only `test_imports_point_left_only`, with "AST constructor recursion depth mismatch". Python 3.11.7 raises that
-when a collection inside `ast.parse` runs code that parses too; six lines reproduce it, and not with the collector off. Three tests now parse with it off, and only they and the linters ran after that change.
+when a collection inside `ast.parse` runs code that parses too; six lines reproduce it, and not with the collector off. Three tests now parse with it off, and only they, the linters and `make upgrade` ran after that change.
 `_controller/saved/markers.py` also calls `ast.parse`, and is not protected.
