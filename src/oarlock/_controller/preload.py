@@ -10,7 +10,7 @@ import signal
 from collections.abc import Iterator
 
 from oarlock._codec import sent_modules
-from oarlock._controller.commands.api import SessionCommands
+from oarlock._controller.commands.all_streams import SessionCommands
 from oarlock._controller.commands.refs import Ref
 from oarlock._controller.environment import POLL_S, ImportTimer, refusal, start_failure
 from oarlock._controller.generation import Generation

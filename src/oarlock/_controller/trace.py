@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from oarlock._controller.commands.api import SessionCommands
+from oarlock._controller.commands.all_streams import SessionCommands
 from oarlock._controller.commands.exclusive_and_busy import Block
 from oarlock._controller.exhaustion import naming_limits
 from oarlock._controller.output import Output
