@@ -225,7 +225,7 @@ def test_a_restart_loses_nothing_that_waits_for_a_slow_reader(layout):
 
 
 def test_a_restart_waits_for_the_output_of_a_relay_that_is_held_up(gate, tmp_path, capfd, monkeypatch):
-    monkeypatch.setattr("oarlock._controller.session.KILL_AFTER_S", 60)
+    monkeypatch.setattr("oarlock._controller.closing.KILL_AFTER_S", 60)
     with rig.open_session(1, (1,)) as session:
         session.send(lambda: (gate.wait(), print("last words", flush=True), (tmp_path / "printed").touch()))
         until(lambda: gate.reached)

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from typing import Any
 
 from oarlock._controller import worker_exits
+from oarlock._controller.closing import CLOSE_TIMEOUT_S
 from oarlock._controller.program_exit import AtExit
-from oarlock._controller.session import CLOSE_TIMEOUT_S
 from oarlock._controller.supervision.replica import Replica
 from oarlock._os.latch import Latch
 from oarlock.errors import SessionEnded

@@ -21,9 +21,10 @@ from functools import partial
 from types import TracebackType
 from typing import Any, Generic, Literal, Self, TypeVar
 
+from oarlock._controller.closing import CLOSE_TIMEOUT_S
 from oarlock._controller.meters import show_replicas
 from oarlock._controller.record.recorder import Recorder
-from oarlock._controller.session import CLOSE_TIMEOUT_S, Session, checked_name
+from oarlock._controller.session import Session, checked_name
 from oarlock._controller.supervision.blocks import Gate, Use, callers_gates, note_inside
 from oarlock._controller.supervision.builder import Builder
 from oarlock._controller.supervision.kept_updates import check_function, checked_update
