@@ -15,8 +15,7 @@ class RequestState:
     """How many of `needs` are known to be."""
     fetch: int
     """The command that brings its values, once that has been issued."""
-    in_line: Any
-    """Until then its `Fetching`, if it must go through its stream's line."""
+    in_line: object
     dependents: list[Self]
     values: dict[int, tuple[int, Any]]
     """By rank, the kind of a reply and its bytes."""

@@ -19,7 +19,7 @@ from oarlock._controller.commands.lines import Reason, Unit
 from oarlock._controller.commands.overtaken import captured_ns
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import HeldRef, Ref
-from oarlock._controller.commands.results import Request
+from oarlock._controller.commands.results import Delayed, Request
 from oarlock._controller.commands.sequencer import Frame, wrapped
 from oarlock._controller.commands.tickets import MustPush, ticket
 from oarlock._controller.commands.waiting_fetches import CANCELLED, Fetching, Unasked
@@ -72,7 +72,7 @@ class Call:
         return Prepared(kind, 0, payload, ranks, [each for each in args if type(each) is Ref], None, None)
 
 
-class HeldFetch:
+class HeldFetch(Delayed):
     """In place of a request's `Fetching`. It goes behind the calls of `holder`, or else with its ref's."""
 
     _has_left = _is_cancelled = False
@@ -94,7 +94,6 @@ class HeldFetch:
         expiry_s: float,
         look: Look | None,
     ) -> int:
-        """Like `Unasked.ask`."""
         queue, ref = self._queue, self.ref
         with queue.exclusive.lock:
             holder = self._holder if self._holder and self._holder.is_held else None
@@ -113,7 +112,7 @@ class HeldFetch:
         if queue.gate:
             queue.gate.route(ref, request)
         if request.in_line:
-            return int(request.in_line.ask(request, rank, issue, ref.involved, expiry_s, look))
+            return request.in_line.ask(request, rank, issue, ref.involved, expiry_s, look)
         return issue(ref.involved)
 
     def _name_needs(self, request: Request) -> None:
@@ -158,11 +157,7 @@ class HeldFetch:
         if (holder := self._holder) and holder.is_held and self._queue.is_in(holder):
             raise Refused(WAIT_AFTER)
 
-    def leave(self) -> None:
-        """A fetch that nobody wants any more does no harm."""
-
     def cancel(self) -> bool:
-        """Like `Fetching.cancel`."""
         if not self.entry:
             with self._queue.exclusive.lock:
                 self._has_left, gate, holder = True, self._queue.gate, self._holder

@@ -6,13 +6,13 @@ import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError
 from functools import partial
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from oarlock._controller.commands.admission import WAITS, Admission
 from oarlock._controller.commands.lines import Entry, Line, Reason
 from oarlock._controller.commands.ranks import Ranks
 from oarlock._controller.commands.refs import AliasedRef, Ref
-from oarlock._controller.commands.results import Request, Results
+from oarlock._controller.commands.results import Delayed, Request, Results
 from oarlock._controller.commands.window import Look
 
 CANCELLED = Reason(CancelledError, "a command was cancelled while it waited, so it ran on no worker")
@@ -28,7 +28,7 @@ class Gate(Protocol):
     def cancel(self, entry: Entry) -> None: ...
 
 
-class Fetching(Entry):
+class Fetching(Entry, Delayed):
     """A fetch, and the line as its request and its future see it."""
 
     def __init__(self, gate: Gate, ref: Ref, request: Request) -> None:
@@ -63,14 +63,10 @@ class Fetching(Entry):
         self._gate.admission.leave(self)
 
     def cancel(self) -> bool:
-        """Withdraws the command if it waits, and nobody else wants it. Returns `is_cancelled()`."""
         self._has_left = True
         if self._source:
             self._gate.cancel(self._source)
         return self.is_cancelled()
-
-    def refuse_to_wait(self) -> None:
-        """Nothing that its caller does holds it up."""
 
     def note_left(self) -> None:
         self._has_left = True
@@ -79,7 +75,6 @@ class Fetching(Entry):
         return not self._has_left
 
     def is_cancelled(self) -> bool:
-        """Whether its command or step was, and not just one whose result that needs."""
         unit = self._source.unit if self._source else None
         return bool(unit and unit.reason is CANCELLED and not unit.lost_input)
 
@@ -88,11 +83,11 @@ class Fetching(Entry):
         self._held = None
 
 
-class Unasked(NamedTuple):
+class Unasked(Delayed):
     """Becomes a `Fetching`, which refers back to its request. That cycle would keep an unused one's ref."""
 
-    gate: Gate
-    ref: Ref
+    def __init__(self, gate: Gate, ref: Ref) -> None:
+        self.gate, self.ref = gate, ref
 
     def ask(
         self,
@@ -103,15 +98,11 @@ class Unasked(NamedTuple):
         expiry_s: float,
         look: Look | None,
     ) -> int:
-        """Returns the fetch's number, or 0 if it waits."""
         entry = self.entry_for(request, issue, ranks)
         number = self.gate.admission.submit(entry, None, expiry_s, look, is_patient=False)
         return 0 if number is WAITS else int(number)
 
     def entry_for(self, request: Request, issue: Callable[[Ranks], int], ranks: Ranks) -> Fetching:
-        request.in_line = entry = Fetching(*self, request)
+        request.in_line = entry = Fetching(self.gate, self.ref, request)
         entry.issue = partial(issue, ranks) if request.needs else lambda: issue(self.ref.involved)
         return entry
-
-    def leave(self) -> None:
-        """It is in no line."""
