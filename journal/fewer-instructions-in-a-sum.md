@@ -62,7 +62,7 @@ We did not drop the frames' checksums under TLS, which would save 3 µs in 260. 
 
 ## What is left
 
-`benchmarks/roofline/two_hosts.c` does the same sum in bare C, with no Python, checksum, cipher or packing. These are µs, from one machine within two minutes.
+`benchmarks/roofline/sums.c` does the same sum in bare C, with no Python, checksum, cipher or packing. These are µs, from one machine within two minutes.
 
 | KiB | 8 | 64 | 240 |
 |---|---|---|---|
