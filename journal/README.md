@@ -492,7 +492,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
   [`keep=True` kept nothing beside a plain load of the same bytes](bug-keep-beside-a-plain-load.md) ·
   [Steps that keep the GIL ended a session during a swap](bug-steps-that-keep-the-gil-ended-a-swap.md) ·
   [A kept value could not be deep](a-kept-value-could-not-be-deep.md) ·
-  [A slow search for huge pages looked like a silent link](huge-pages-looked-like-silence.md)
+  [A slow search for huge pages looked like a silent link](huge-pages-looked-like-silence.md) ·
+  [A request for huge pages waited for a stranger](huge-pages-waited-for-a-stranger.md)
 - **Checkpoints:**
   [A bare axis cut attention heads](bug-a-bare-axis-cut-heads.md) ·
   [The check for cut heads refused a good split of a vision tower](bug-a-vision-tower-was-refused.md) ·

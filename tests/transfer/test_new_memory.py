@@ -14,6 +14,7 @@ from safetensors.numpy import save_file
 import oarlock
 from oarlock._controller.transfer import courier, serving_detector, turns
 from oarlock._controller.transfer.sender import Exchange
+from oarlock._host import part_files
 from oarlock._os import cpu_limits
 from oarlock._os.pages import Pages
 from oarlock._worker import staging
@@ -121,3 +122,21 @@ def test_a_push_that_runs_short_of_memory_is_refused_and_the_session_lives(tmp_p
             load()
         session.call(have_room, 1000).get()
         assert session.call(lambda held: digest(held["w"]), load()).get() == digest(ARRAY)
+
+
+def test_no_process_asks_for_huge_pages_for_a_small_push_or_save(monkeypatch):
+    """Each request may wait for a starved stranger's."""
+
+    def count_requests():
+        Pages.requests, Pages.enlarge = [], lambda pages, *_: Pages.requests.append(pages.size_bytes)
+
+    def requests_for(array):
+        session.call(count_requests).get()
+        held = session.put(array, keep=True)
+        assert session.call(digest, session.restore(session.save(held).result())).get() == digest(array)
+        return session.call(lambda: Pages.requests).get()
+
+    with oarlock.Session(1) as session:
+        assert not requests_for(ARRAY[: 15 << 20]) and requests_for(ARRAY)
+    monkeypatch.setattr(Pages, "enlarge", None)
+    part_files.PartFiles().draft("", 15 << 20).write(0, memoryview(bytes(2 << 20)))

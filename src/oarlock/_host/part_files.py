@@ -11,7 +11,7 @@ from oarlock._compat.finalizers import Finalizer
 from oarlock._host.holds import cost_bytes
 from oarlock._host.shard_server import Entry
 from oarlock._os.memfd import free_range, memory_file, reach, seal, sparse_file
-from oarlock._os.pages import Pages
+from oarlock._os.pages import LEAST_ENLARGED_BYTES, Pages
 from oarlock._protocol.holds import OWN_FILE_BYTES
 
 _SHARED_FILE_BYTES = 1 << 40
@@ -43,7 +43,7 @@ def _free(file: Entry, start: int, size_bytes: int) -> None:
 
 def write_chunk(fd: int, at: int, data: memoryview, part_bytes: int) -> None:
     """Into a draft's file. Raises `OSError` or `MemoryError`."""
-    if part_bytes > OWN_FILE_BYTES:
+    if part_bytes >= LEAST_ENLARGED_BYTES:
         pages = Pages(len(data))
         pages.share(fd, at)
         pages.enlarge(0, len(data))

@@ -18,6 +18,8 @@ from oarlock._compat.finalizers import native_method
 from oarlock._os.linux import MADV_HUGEPAGE
 
 HUGE_BYTES = 2 << 20
+LEAST_ENLARGED_BYTES = 16 << 20
+"""For a smaller file, huge pages save a few milliseconds, and asking for them can take seconds."""
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000
 _MADV_FREE, _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 8, 23, 25
 _ANONYMOUS = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
@@ -138,6 +140,7 @@ class Pages:
 
         Small shared pages are several times slower to make, map and free. Most systems give shared memory
         no huge pages by default, but since Linux 6.1 they honour this request. A refusal costs only speed.
+        The request waits for every core, and for any other process that has made one, however starved.
         """
         start, stop = start + -start % HUGE_BYTES, stop - stop % HUGE_BYTES
         if start < stop:

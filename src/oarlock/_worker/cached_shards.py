@@ -20,7 +20,7 @@ from oarlock._io.byte_stream import ByteStream, Watch, deadline, wait_ready
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello
 from oarlock._os.memfd import memory_file, seal
-from oarlock._os.pages import Pages
+from oarlock._os.pages import LEAST_ENLARGED_BYTES, Pages
 from oarlock._protocol.shard_cache import CHUNK_INDEX, DROP, ENLARGE, FILL, FIND, KEEP, chunk_bounds
 from oarlock._protocol.transfer import Shard
 from oarlock.errors import ChannelError, ResourceExhausted
@@ -28,7 +28,7 @@ from oarlock.errors import ChannelError, ResourceExhausted
 AGENT_TIMEOUT_S = 2.0
 _SUSPECTED_TIMEOUT_S, _SUSPECT_FOR_S = 0.1, 10.0
 """An agent that has just failed to answer is not waited for again, or the waits of one push would add up."""
-_ENLARGER_BYTES, _ENLARGER_TIMEOUT_S = 16 << 20, 2.0
+_ENLARGER_TIMEOUT_S = 2.0
 _LASTING_BYTES, _MOST_LASTING = 16 << 20, 64
 _lasting = WeakSet[Pages]()
 """Of the shards that stay on offer while they are in use. Each takes a descriptor."""
@@ -102,7 +102,9 @@ class NewEntry:
 
     def prepare(self, chunk: int, is_beside_steps: bool = False) -> None:
         """Call it before writing a chunk. It is slow when memory is short."""
-        if not (is_beside_steps and self._shard.size_bytes >= _ENLARGER_BYTES):
+        if self._shard.size_bytes < LEAST_ENLARGED_BYTES:
+            return None
+        if not is_beside_steps:
             return self.pages.enlarge(*chunk_bounds(self._shard.size_bytes, chunk))
         with self._asking, contextlib.suppress(OSError):  # Small pages cost only speed.
             if not self._enlarger:

@@ -12,7 +12,7 @@ import numpy as np
 from oarlock._codec.blocks import Block
 from oarlock._collectives.context import current_health
 from oarlock._os.memfd import memory_file, seal
-from oarlock._os.pages import Pages, populate
+from oarlock._os.pages import LEAST_ENLARGED_BYTES, Pages, populate
 from oarlock._protocol.holds import Part
 from oarlock._protocol.shard_cache import CHUNK_BYTES, OFFER, chunk_bounds, chunk_count, digest_of
 from oarlock._worker.cached_shards import CacheClient
@@ -49,7 +49,8 @@ def _map_and_fill(serialized: Block, fd: int) -> bytes:
 
     def write(index: int) -> None:
         start, stop = chunk_bounds(size_bytes, index)
-        pages.enlarge(start, stop)
+        if size_bytes >= LEAST_ENLARGED_BYTES:
+            pages.enlarge(start, stop)
         populate(chunk := pages.view()[start:stop])
         pieces = [np.frombuffer(each, np.uint8) for each in serialized.pieces(start, stop)]
         np.concatenate(pieces, out=np.asarray(chunk))
