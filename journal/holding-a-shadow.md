@@ -37,6 +37,10 @@ A generation that has ended gives way by the same code, for half of its second t
 **Two who stop one process must not both be polite.** A second `SIGSTOP` stays pending, so the relay can tell that an operator has stopped a held process, and leaves it stopped.
 A tool that pauses processes at random used the same trick. When it came first, each left the process to the other, and a healthy shadow was declared frozen in 4 runs of 5. The relay now leaves alone what is stopped already.
 Both can still look, and then both stop it, which cost a shadow in one run of five. Never deferring would cure that, but would undo an operator's stop, and those of the fault tests.
+Handing the process over, by `SIGCONT` and a new `SIGSTOP`, was weighed too. An ordinary tool's `SIGCONT` could land between the two, and leave it stopped for good. As it is, only a tool that defers can do that, so it stays a known issue.
+
+**The tests** with real sessions once turned off the switch on silence, since a starved replica may rightly be left. They now allow it whenever a process of the silent session is stopped, which is all that holding can do. `test_holds.py` shows by a simulated clock that only busy processes are held, for all of a step and none of a gap, and never for long enough to look silent.
+With processes stopped at random, one test failed in 1 run of 13. It killed the serving worker and closed its supervisor at once, and `close` rightly reported the loss. It now waits for the ending first.
 
 ## Figures
 

@@ -12,6 +12,8 @@ from pathlib import Path
 import pytest
 
 import oarlock
+from oarlock._host.containment import descendants
+from oarlock._host.processes import is_stopped
 from oarlock._os.process_stat import stat_of
 from tests.fleet.test_shadows import generations, shadow_of
 from tests.fleet.test_update import Model, ask, serving
@@ -70,11 +72,18 @@ def stepping(model):
 
 
 @pytest.fixture(autouse=True)
-def may_switch(monkeypatch):
-    """A replica on a starved core may fall silent, and the switch would end what these tests look at."""
-    is_suspect, may = oarlock.Session._is_suspect, threading.Event()
-    monkeypatch.setattr(oarlock.Session, "_is_suspect", lambda self: may.is_set() and is_suspect(self))
-    return may
+def only_stops_cause_switches(monkeypatch):
+    """A replica that falls silent for want of a core is rightly left, but one that was held must not be."""
+
+    def has_a_stopped_process(session):
+        with contextlib.suppress(OSError):
+            relay = int(stat_of(session.members[0].pid)[1])
+            return any(map(is_stopped, [relay, *descendants(relay)]))
+
+    is_suspect = oarlock.Session._is_suspect
+    monkeypatch.setattr(
+        oarlock.Session, "_is_suspect", lambda self: is_suspect(self) and bool(has_a_stopped_process(self))
+    )
 
 
 def confine(count):
@@ -108,7 +117,7 @@ def test_a_shadow_is_held_during_steps_until_it_serves(pair, work):
     assert serving(supervisor) is shadow and ask(supervisor) == 0
     with stepping(shadow):
         until(lambda: not is_ever_held(pid), 60)
-        os.kill(pid, signal.SIGKILL)
+    shadow.kill()
 
 
 def test_a_shadow_is_held_where_a_neighbour_takes_the_spare_core():
@@ -124,13 +133,12 @@ def test_a_shadow_is_held_where_a_neighbour_takes_the_spare_core():
             until(lambda: is_ever_held(pid), 60)
 
 
-def test_a_shadow_is_let_go_when_it_takes_over_from_a_worker_that_froze_in_a_step(pair, may_switch):
+def test_a_shadow_is_let_go_when_it_takes_over_from_a_worker_that_froze_in_a_step(pair):
     supervisor, model, shadow = pair
     pid = start(shadow, busy_thread)
     model.session.send(time.sleep, 60)
     until(lambda: is_ever_held(pid), 60)
     with paused(model.session.members[0].pid):
-        may_switch.set()
         until(lambda: serving(supervisor) is shadow and not is_ever_held(pid), 60)
         os.kill(model.session.members[0].pid, signal.SIGKILL)
     shadow.kill()
