@@ -2,13 +2,17 @@
 
 import json
 import os
+import time
 
 from typer.testing import CliRunner
 
+from oarlock.bench import requests
 from oarlock.bench.subcommands import app
 
 
-def test_it_reports_a_rate_for_tasks_and_threads_and_leaves_its_cores_as_they_were():
+def test_it_reports_a_rate_for_tasks_and_threads_and_leaves_its_cores_as_they_were(monkeypatch):
+    tasks = requests._Clients.tasks  # These start only after the whole duration.
+    monkeypatch.setattr(requests._Clients, "tasks", lambda *given: time.sleep(0.06) or tasks(*given))
     cores, options = os.sched_getaffinity(0), "--hosts 2 --replicas 1,2 --clients 4 --duration 0.05 --json"
     figures = json.loads(CliRunner().invoke(app, ["requests", *options.split()]).stdout)
     assert figures["error"] is None and os.sched_getaffinity(0) == cores

@@ -44,7 +44,7 @@ def _plans(seed: int) -> Iterator[tuple[int, list[np.ndarray]]]:
 
 
 class _Clients:
-    """Each sends its next request as soon as it has its last answer."""
+    """Each sends at least one request, however late it starts, and the next once it has its answer."""
 
     def __init__(self, supervisor: oarlock.Supervisor[oarlock.Session], workers: int, count: int, seed: int):
         self._use, self._workers, self._count = supervisor.use, workers, count
@@ -56,9 +56,10 @@ class _Clients:
         self._waits_s.append((now_s := time.perf_counter()) - began_s)
         return now_s
 
-    def threads(self, until_s: float) -> None:
+    def threads(self, duration_s: float) -> None:
         def client(now_s: float) -> None:
-            while now_s < until_s:
+            until_s = now_s + duration_s
+            while now_s <= until_s:
                 with self._use() as session:
                     with session.step():
                         ref = session.call(total, x := next(self._inputs))
@@ -67,9 +68,10 @@ class _Clients:
         with ThreadPoolExecutor(self._count) as pool:
             list(pool.map(client, [time.perf_counter()] * self._count))
 
-    def tasks(self, until_s: float) -> None:
+    def tasks(self, duration_s: float) -> None:
         async def client(now_s: float) -> None:
-            while now_s < until_s:
+            until_s = now_s + duration_s
+            while now_s <= until_s:
                 async with self._use() as session:
                     async with session.step():
                         ref = await session.aio.call(total, x := next(self._inputs))
@@ -77,11 +79,12 @@ class _Clients:
 
         asyncio.run(self._gather(client))
 
-    def mixed(self, until_s: float) -> None:
+    def mixed(self, duration_s: float) -> None:
         """From tasks, with keys and deadlines. Each step of a request counts as one."""
 
         async def client(now_s: float) -> None:
-            while now_s < until_s:
+            until_s = now_s + duration_s
+            while now_s <= until_s:
                 key, steps = next(self._plans)
                 async with self._use(key) as session:
                     for tokens in steps:
@@ -95,9 +98,9 @@ class _Clients:
         await asyncio.gather(*map(client, [time.perf_counter()] * self._count))
 
     def measure(self, name: str, run: Callable[[float], None], duration_s: float) -> Figures:
-        run(time.perf_counter() + min(_WARM_UP_S, duration_s))
+        run(min(_WARM_UP_S, duration_s))
         self._waits_s, began_s, began_cpu_s = [], time.perf_counter(), time.process_time()
-        run(began_s + duration_s)
+        run(duration_s)
         return {
             f"{name}_per_s": len(self._waits_s) / (time.perf_counter() - began_s),
             f"{name}_p99_ms": percentile(self._waits_s, 99) * 1000,
