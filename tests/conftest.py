@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from oarlock._controller.placement import connectors, fleet_view
 from tests.support import sessions as rig
 from tests.support.processes import adopt_orphans, descendants, reap, survivors
 from tests.support.work import Gate
@@ -77,6 +78,20 @@ def state_home():
     yield Path(own)
     os.environ["XDG_STATE_HOME"] = outer
     shutil.rmtree(own, ignore_errors=True)
+
+
+def _forget_new_hosts():
+    """Ports come from a pool of 7,000, so an agent often has the address of one that an earlier test met."""
+    before = [(memory, {*memory}) for memory in (connectors.last_agents, connectors.last_domains)]
+    yield
+    for memory, known in before:
+        for host in {*memory} - known:
+            del memory[host]
+    fleet_view._views.clear()
+
+
+hosts_of_a_test = pytest.fixture(_forget_new_hosts, autouse=True, name="hosts_of_a_test")
+hosts_of_a_module = pytest.fixture(_forget_new_hosts, autouse=True, name="hosts_of_a_module", scope="module")
 
 
 @pytest.fixture(autouse=True)

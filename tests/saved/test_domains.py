@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 
 import pytest
 
@@ -55,10 +56,11 @@ def test_a_save_goes_elsewhere_if_a_host_falls_silent_with_its_copy(agents, tmp_
 
 def test_a_save_that_meets_a_silent_host_does_not_try_its_neighbours(agents, tmp_path):
     hosts, path = start(agents, tmp_path, "a" * 8, named_by="nobody")
+    began_s = time.monotonic()  # An earlier test's host may have failed at one of these addresses.
     with paused(*(agents.processes[host].pid for host in hosts[3:6])):
         saved = save_on_the_first(hosts, path)
     assert {*saved.hosts} in ({hosts[0], hosts[2]}, {hosts[0], hosts[6]})
-    assert {*hosts[3:6]}.intersection(holds_client().hosts._failures) == {hosts[4]}
+    assert [host for host in hosts[3:6] if holds_client().hosts.failed_at_s(host) > began_s] == [hosts[4]]
 
 
 def test_one_hosts_parts_go_to_one_other_host(agents, tmp_path):
