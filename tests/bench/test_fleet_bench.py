@@ -65,7 +65,7 @@ def test_machines_run_their_shares_and_the_summary_misses_none(tmp_path):
 def test_a_skipped_command_is_a_wrong_answer(monkeypatch):
     send = oarlock.Session.send
     monkeypatch.setattr(oarlock.Session, "send", lambda *args: args[3] == 0 or send(*args))
-    monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
+    monkeypatch.setattr(fleet_driver._Serving, "serve", serve_ten_steps)
     with oarlock.local_fleet(1, 2) as fleet:
         [record] = fleet_driver.drive(Load(1, time.time(), 60, 1000, 100, 1024, 1 << 20), fleet.hosts, [0], 2)
     assert (record.wrong_answers, record.failures) == (record.steps - 1, [])
@@ -74,7 +74,7 @@ def test_a_skipped_command_is_a_wrong_answer(monkeypatch):
 
 def test_the_load_follows_a_session_that_moves(monkeypatch):
     def drain_and_serve(serving, seat, end, is_serving, serve=fleet_driver._Serving.serve):
-        monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
+        monkeypatch.setattr(fleet_driver._Serving, "serve", serve_ten_steps)
         cli("drain", serving._generation.hosts[0])
         return serve(serving, seat, end, is_serving)
 
@@ -95,7 +95,7 @@ def test_services_have_replicas_of_one_size_and_machines_share_them_evenly():
 
 
 def test_each_replica_of_a_service_gets_its_load_and_its_values_back(monkeypatch):
-    monkeypatch.setattr(fleet_driver._Serving, "serve", serve_for_a_second)
+    monkeypatch.setattr(fleet_driver._Serving, "serve", serve_ten_steps)
     with oarlock.local_fleet(3, 1) as fleet:
         load = Load(1, time.time(), 60, 100, 100, 1024, 1 << 20, save_bytes=1024)
         records = fleet_driver.drive(load, fleet.hosts, [0, 1, 2], 1)
@@ -124,8 +124,17 @@ def test_a_slow_step_is_put_down_to_the_stage_and_host_that_took_longest():
     assert step.detail.endswith("b entered 2.40 s after the first; a worker on b waited 2.30 s for a core")
 
 
-def serve_for_a_second(serving, seat, end, is_serving, serve=fleet_driver._Serving.serve):
-    return serve(serving, seat, time.monotonic() + 1, is_serving)
+def serve_ten_steps(serving, seat, end, is_serving, serve=fleet_driver._Serving.serve):
+    class End:
+        """A time that comes after those, however long the first one took."""
+
+        def __gt__(self, now):
+            return serving._steps <= 10
+
+        def __le__(self, now):
+            return not self > now
+
+    return serve(serving, seat, End(), is_serving)
 
 
 @pytest.mark.parametrize(("host", "passed"), [("lost", True), ("sound", False)])

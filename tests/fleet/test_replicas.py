@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import itertools
 import os
 import threading
 import time
@@ -189,7 +190,7 @@ def test_a_replica_that_finds_no_room_fails_no_request_while_another_is_being_se
 
 def test_on_failure_runs_one_call_at_a_time_though_set_ups_fail_together():
     def set_up(session):
-        if len(calls) < 3:
+        if next(set_ups) < 3:
             together.wait(60)
             session.call(os._exit, 1).get()
         return Model(session)
@@ -199,9 +200,9 @@ def test_on_failure_runs_one_call_at_a_time_though_set_ups_fail_together():
         time.sleep(0.1)
         alone.release()
 
-    together, alone, calls = threading.Barrier(3), threading.Lock(), []
+    together, alone, calls, set_ups = threading.Barrier(3), threading.Lock(), [], itertools.count()
     with replicated(3, set_up, on_failure=on_failure):
-        assert calls == [True] * 3
+        assert until(lambda: calls[2:] and calls, 60) == [True] * 3
 
 
 def test_a_supervisor_needs_a_replica():

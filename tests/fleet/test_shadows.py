@@ -6,6 +6,7 @@ import itertools
 import logging
 import os
 import signal
+import statistics
 import threading
 import time
 from pathlib import Path
@@ -126,7 +127,8 @@ def test_an_update_reaches_a_shadow_though_its_replica_leaves_no_core_idle():
             pass
 
     def one_core():
-        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        """Other tests crowd the first and the last."""
+        os.sched_setaffinity(0, [statistics.median_low(os.sched_getaffinity(0))])
 
     with (
         agent("--slots", "1", preexec_fn=one_core) as host,
