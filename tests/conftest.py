@@ -148,3 +148,11 @@ def gate(tmp_path):
 def patient_placement(monkeypatch):
     """For tests that count on which hosts are chosen. A host that is 0.1 s late is otherwise passed over."""
     monkeypatch.setattr("oarlock._controller.placement.host_selection._QUIET_S", 10)
+
+
+@pytest.fixture
+def no_switch_on_silence():
+    """For tests that silence nothing, and count on which session serves. A stall could cause a switch."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("oarlock.Session._is_suspect", lambda _: False)
+        yield

@@ -7,7 +7,7 @@ import oarlock
 from tests.support.fleet import cli, dead_host, hosts_of, state_of, until
 
 
-def test_each_session_is_shown_with_its_role_version_and_hosts():
+def test_each_session_is_shown_with_its_role_version_and_hosts(no_switch_on_silence):
     may_finish, made = threading.Event(), []
 
     def set_up(session):

@@ -233,6 +233,7 @@ def test_a_forked_child_neither_closes_nor_waits_for_its_parents_supervisor():
         import faulthandler, os, signal, sys, warnings, oarlock
         from tests.support.fleet import state_of
         warnings.simplefilter("ignore", DeprecationWarning)
+        oarlock.Session._is_suspect = lambda _: False  # A stall could cause a switch.
         with oarlock.Supervisor(lambda session: session, 1, standby=1) as supervisor:
             session = state_of(supervisor)
             if not os.fork():
