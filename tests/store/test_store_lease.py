@@ -1,5 +1,6 @@
 """Once anybody has been told that a generation has ended, its store answers no new request."""
 
+import atexit
 import ctypes
 import heapq
 import itertools
@@ -19,6 +20,7 @@ from oarlock._health.store_lease import StoreLease
 from oarlock._protocol.timing import GRANT_S
 from tests.host.test_containers import network
 from tests.support import sessions as rig
+from tests.support import work
 from tests.support.processes import Process, part_of, until
 
 
@@ -198,3 +200,59 @@ def test_the_store_answers_while_the_controller_keeps_its_gil(tmp_path):
             f"cd {tmp_path}; touch go; timeout 60 sh -c 'until [ -e done ]; do sleep .1; done'".encode()
         )
         assert (tmp_path / "done").read_text() == "1"
+
+
+@pytest.mark.long
+def test_a_close_that_is_held_up_behind_its_fence_is_not_taken_for_a_fault(tmp_path, monkeypatch):
+    """After a fault the worker would have one second, and not the time that `close` gives."""
+
+    def save():
+        time.sleep(2)
+        (tmp_path / "saved").touch()
+
+    with oarlock.Session(1) as session:
+        session.call(lambda: bool(atexit.register(save))).get()
+        fence = (health := session._generation.health).fence_store
+        monkeypatch.setattr(health, "fence_store", lambda: (fence(), work.hold_the_gil(7)))
+        session.close(60)
+    assert (tmp_path / "saved").exists()
+
+
+def test_an_ending_that_is_interrupted_behind_its_fence_still_ends_the_generation(monkeypatch):
+    with oarlock.Session(1) as session, oarlock.Store(session.store.address) as outsider:
+        outsider.add("writes", 1)
+        fence = (health := session._generation.health).fence_store
+
+        def interrupt():
+            monkeypatch.undo(), fence()
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr(health, "fence_store", interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            session._generation.leave("planned")
+        with pytest.raises(oarlock.SessionClosed, match="planned"):
+            outsider.add("writes", 1)
+        assert "planned" in str(session.ending)
+
+
+@pytest.mark.long
+def test_a_request_that_waits_for_the_lease_blames_no_link():
+    """Without a word from the store, a client dials again after 2.5 s and gives up after 6."""
+    source = """
+        import socket, time, oarlock
+        from oarlock._io.secret import load_secret
+        from oarlock._io.loop import Loop
+        from oarlock._store.server import StoreServer
+
+        def covers(arrived_at, now):
+            arrivals.add(arrived_at)
+            return now > min(arrivals) + 8
+
+        arrivals, loop, listener = set(), Loop(), socket.create_server(("127.0.0.1", 0))
+        (server := StoreServer(loop, "0" * 32, covers=covers)).listen(listener, load_secret())
+        loop.every(0.125, lambda: (server.reassure_held(), server.answer_held()))
+        print(f"127.0.0.1:{listener.getsockname()[1]}")
+        loop.run()
+    """
+    with rig.python(source) as program, oarlock.Store(program.line()) as store:
+        assert store.add("writes", 1) == 1

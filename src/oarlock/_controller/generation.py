@@ -255,9 +255,15 @@ class Generation:
             self._callbacks.popleft()()
 
     def _run_missed_callbacks(self) -> None:
-        """`soon` may be interrupted before it wakes the loop."""
+        """`soon` may be interrupted before it wakes the loop, and `end` after it has fenced the store."""
         if self._callbacks:
             self._run_callbacks()
+        if self._causes and not self.health.has_ended:
+            self.loop.after(GRANT_S, self._finish_ending)
+
+    def _finish_ending(self) -> None:
+        self.end(self._causes[0])
+        self.health.end(self._causes[0])
 
     def _hear_verdict(self, cause: Cause) -> None:
         if self._causes:  # Another thread waits for the fence, unless Ctrl-C has stopped it.

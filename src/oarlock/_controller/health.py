@@ -30,7 +30,7 @@ from oarlock._protocol.timing import GRANT_S, PING_S, now_ns, now_s
 from oarlock._store.unanswered import Unanswered
 from oarlock.errors import Cause, ResourceExhausted
 
-_REPORTS, _SENT_NS, _GRANTED_NS = range(3)
+_REPORTS, _SENT_NS = range(2)
 """The words that the heartbeat's thread shares."""
 
 
@@ -125,7 +125,7 @@ class ControllerHealth:
         self._holder = LeaseHolder(spec, now_s())
         self._monitor: Connection | None = None
         self._heartbeat: tuple[socket.socket, threading.Thread] | None = None
-        self._words = memoryview(bytearray(24)).cast("q")
+        self._words = memoryview(bytearray(32)).cast("q")
         self._clock = clock_of(self._words, _REPORTS)
         """Reports stand for heartbeats here. The monitor itself excuses a GIL that holds those up."""
         self._expectations: set[Expectation] = set()
@@ -142,6 +142,7 @@ class ControllerHealth:
         self.store_requests = Unanswered(self._clock)
         """Those of `session.store`. Any thread may use it."""
         self.link_meter, self.pace = LinkMeter(now_s()), Pace()
+        self.has_ended = False
         self.is_suspect = False
         """Whether the store, a host or a worker is silent, so that the generation may soon end."""
 
@@ -212,14 +213,18 @@ class ControllerHealth:
 
     def end(self, cause: Cause) -> None:
         """Tells the monitor. If that does not get through, the lack of heartbeats stops the workers."""
-        if self._monitor:
+        if self._monitor and not self.has_ended:
             self._monitor.post(pack(Ended(cause)))
+        self.has_ended = True
         self._holder.end(cause)
+        self._stop_heartbeat()
 
     def fence_store(self) -> None:
-        """For any thread. Returns once the store can answer no new request, which takes up to `GRANT_S`."""
-        self._stop_heartbeat()
-        left_s = self._words[_GRANTED_NS] / 1e9 + GRANT_S - now_s()
+        """For any thread. Returns once the store can answer no new request, which takes up to `GRANT_S`.
+
+        Heartbeats go on until `end`. If that came late, the workers would otherwise take a close for a fault.
+        """
+        left_s = _native.stop_granting(self._words) / 1e9 + GRANT_S - now_s()
         if left_s > 0 and self._leases_end_at == float("inf"):  # Otherwise the store has given the verdict.
             time.sleep(left_s)
 

@@ -102,11 +102,12 @@ class Service:
             self._holders[node] = Connection(self._loop, Channel(stream), hear, partial(self._lose, node))
 
     def _hear_heartbeat(self, frames: list[Frame]) -> None:
-        for is_grant, reports, sent_ns, _ in frames:
+        for is_grant, count, sent_ns, _ in frames:
             if is_grant:
-                self._hear_grant(None)
+                for _ask in range(count):
+                    self._hear_grant(None)
             else:
-                self._monitor.hear_heartbeat(sent_ns, reports, now_s())
+                self._monitor.hear_heartbeat(sent_ns, count, now_s())
         self._echo()
 
     def _ask_for_grant(self, grantor: Node | None) -> bool:
@@ -169,6 +170,7 @@ class Service:
         monitor, was_silent, wanted = self._monitor, self._monitor.is_silent, self._monitor.stack_wanted
         monitor.tick(now_s())
         self._ticks += 1
+        self._store.reassure_held()
         if self._ticks % _TICKS_A_RENEWAL == 0 or monitor.is_silent != was_silent:
             for holder in self._holders:
                 self._renew(holder)

@@ -16,8 +16,11 @@ def ping(fd: int, tls: Tls | None, words: memoryview, period_ms: int, /) -> None
 
     One is due a period after the last was sent, so a thread that wakes late to the echo sends it at once.
     A frame's detail is `words[0]`. Its number is the time, which is also stored in `words[1]`.
-    It answers `ASK_FOR_GRANT` at once, after storing the time in `words[2]`.
+    It answers `ASK_FOR_GRANT` at once, and keeps two more words for that.
     """
+
+def stop_granting(words: memoryview, /) -> int:
+    """Has `ping` answer no more asks, though its heartbeats go on. Returns the time of its last grant."""
 
 def repeat(links: tuple[int | Tls | None, ...], frame: bytes, stop_fd: int, period_ms: int, /) -> None:
     """Without the GIL, writes a short frame to each link that has room, until `stop_fd` is readable.

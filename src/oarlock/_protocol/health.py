@@ -21,7 +21,7 @@ from oarlock.errors import Cause
 HEARTBEAT_ECHO = b"\0"
 """The monitor's answer to each of the controller's heartbeats. The next is sent only after it."""
 ASK_FOR_GRANT = b"\1"
-"""On the same link. The controller answers with an empty frame of that kind."""
+"""On the same link. The answer is an empty frame of that kind, whose detail counts the asks."""
 HELD_NS = 1_000_000_000
 """A thread that is this far behind its worker's native heartbeat is being held up."""
 LONG_BACKLOG = 16_384

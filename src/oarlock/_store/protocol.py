@@ -23,7 +23,7 @@ AGAIN = 6
 """The request has changed nothing, and never will. Ask again, under a new number."""
 RECEIVING = 7
 """No reply, but a sign of life on a slow link. Either end sends it while a large frame comes in.
-Its detail is how many bytes have come."""
+Its detail is how many bytes have come. The store also sends it for a request that waits for its lease."""
 RESERVE = 8
 
 UNCOUNTED = "oarlock/imports/"

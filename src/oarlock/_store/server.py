@@ -35,7 +35,7 @@ class _Client(Connection):
         self.id, self._server, self._parsed_bytes = client, server, 0
         self.replies_then = server._replies
         """How many replies the store had sent, when it last sent this client one."""
-        self.moved_at, self._receipt_at = time.monotonic(), 0.0
+        self.moved_at, self._receipt_at, self._receipt = time.monotonic(), 0.0, 0
         self._record_parts = 0
         """Reads of this request that completed no TLS record. Each is reported as a byte."""
         self.on_drained = lambda: server._room.pop(self, None)
@@ -90,6 +90,13 @@ class _Client(Connection):
             self.answer(number, payload, self.moved_at)
         else:
             server._held[self] = now, number, payload
+            self._receipt_at, self._receipt = self.moved_at + p.RECEIPT_S, HEADER_BYTES + len(payload)
+
+    def reassure(self, now: float) -> None:
+        """Each receipt counts a byte more, since only that is progress."""
+        if now >= self._receipt_at and not self.channel.unsent:
+            self._receipt_at, self._receipt = now + p.RECEIPT_S, self._receipt + 1
+            self.post(encode(p.RECEIVING, self._receipt, 0, b""))
 
     def answer(self, number: int, payload: bytes, now: float) -> None:
         self._server._room.pop(self, None)
@@ -151,6 +158,12 @@ class StoreServer:
                 return
             if self._held.pop(client, None):
                 client.answer(number, payload, time.monotonic())
+
+    def reassure_held(self) -> None:
+        """Their clients would blame the link, and dial again. Whoever owes the lease has a deadline too."""
+        now = time.monotonic()
+        for client in list(self._held):
+            client.reassure(now)
 
     def end(self, cause: Cause) -> None:
         """From now on every waiter, request and handshake gets the first cause that was given."""

@@ -33,38 +33,50 @@ static PyObject *py_beat(PyObject *module, ARGUMENTS) {
     _exit(1);
 }
 
-static bool send_header(int fd, Tls *tls, Header header) {
-    return write_link(fd, tls, &(struct iovec){&header, sizeof header}, 1) == sizeof header;
-}
-
 static PyObject *py_ping(PyObject *module, ARGUMENTS) {
     Buffer words = {0};
     int fd;
     Tls *tls;
     uint64_t period_ms;
     PARSE("dtwn", &fd, &tls, &words, &period_ms);
-    REQUIRE(words.len >= 24);
-    _Atomic int64_t *reports = words.buf, *sent_ns = reports + 1, *granted_ns = reports + 2;
+    REQUIRE(words.len >= 32);
+    _Atomic int64_t *reports = words.buf, *sent_ns = reports + 1, *granted_ns = reports + 2,
+                    *is_fenced = reports + 3;
     struct pollfd link = {.fd = fd, .events = POLLIN};
     PyThreadState *thread = PyEval_SaveThread();
     int64_t due_ns = 0; /* Never, until the echo has come. */
-    for (bool is_open = true; is_open;) {
-        char is_asked;
-        ssize_t size = read_link(fd, tls, &(struct iovec){&is_asked, 1}, 1);
-        int64_t now = now_ns();
-        if (size == 1 && is_asked) is_open = send_header(fd, tls, make_header(1, 0, *granted_ns = now, 0, 0));
-        else if (size == 1) due_ns = *sent_ns + period_ms * 1000000;
-        else if (!size || errno != EAGAIN) is_open = false;
-        else if (now < due_ns) {
+    for (;;) {
+        char heard[1024];
+        ssize_t size = read_link(fd, tls, &(struct iovec){heard, sizeof heard}, 1), asks = 0;
+        if (!size || (size < 0 && errno != EAGAIN)) break;
+        for (ssize_t i = 0; i < size; i++)
+            if (heard[i]) asks++;
+            else due_ns = *sent_ns + period_ms * 1000000;
+        /* A write wakes the store, which may take the core for long. So one has all that is owed. */
+        Header owed[2];
+        int64_t now = now_ns(), count = 0;
+        if (asks && !*is_fenced) *granted_ns = now; /* Then `stop_granting` sees this, or is seen. */
+        if (asks && !*is_fenced) owed[count++] = make_header(1, asks, now, 0, 0);
+        if (now >= due_ns) owed[count++] = make_header(0, *reports, *sent_ns = now, 0, 0), due_ns = INT64_MAX;
+        ssize_t length = count * sizeof *owed;
+        if (length && write_link(fd, tls, &(struct iovec){owed, length}, 1) != length) break;
+        if (size < 0) {
             int next_ms = tend_links(period_ms / 2);
             poll(&link, 1, MIN(next_ms, (due_ns - now) / 1000000 + 1));
-        } else
-            is_open = send_header(fd, tls, make_header(0, *reports, *sent_ns = now, 0, 0)),
-            due_ns = INT64_MAX;
+        }
     }
     leave_links();
     PyEval_RestoreThread(thread);
     Py_RETURN_NONE;
+}
+
+static PyObject *py_stop_granting(PyObject *module, ARGUMENTS) {
+    Buffer words = {0};
+    PARSE("w", &words);
+    REQUIRE(words.len >= 32);
+    _Atomic int64_t *granted_ns = (_Atomic int64_t *)words.buf + 2, *is_fenced = granted_ns + 1;
+    *is_fenced = 1;
+    return PyLong_FromLongLong(*granted_ns);
 }
 
 static PyObject *py_repeat(PyObject *module, ARGUMENTS) {
@@ -89,5 +101,6 @@ static PyObject *py_repeat(PyObject *module, ARGUMENTS) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef functions[] = {EXPORT(now_ns), EXPORT(beat), EXPORT(ping), EXPORT(repeat), {NULL}};
+static PyMethodDef functions[] = {EXPORT(now_ns),        EXPORT(beat),   EXPORT(ping),
+                                  EXPORT(stop_granting), EXPORT(repeat), {NULL}};
 ON_IMPORT(module) { return PyModule_AddFunctions(module, functions); }
