@@ -30,3 +30,7 @@ These are single runs of 10 s on the same machines. The counts are one host's, o
 One stream is near the bare sockets. Half of the hosts' cores were idle, and the busiest process was the tunnel's. We send 2.5 times the packets for each byte.
 The likely reason is that we cut a sum into more stripes, to share its folding among cores, where the bare program keeps 64 KiB in each. That was not tested.
 If so, a plan should use fewer stripes when its links, and not its cores, are the limit.
+
+## Fewer stripes
+
+**The question:** which least size of a stripe serves best on such links, and does it close the gap? Namespaces can count packets, but have no delay, and no cost for each packet. It takes the same three machines.

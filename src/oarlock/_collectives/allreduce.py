@@ -60,6 +60,14 @@ _MANY_HOSTS, _LEAST_STRIPE_BYTES = 5, 8 << 10
 """journal/one-frame-for-each-pair-of-hosts.md has the measurements."""
 
 
+def _least_stripe_bytes(delay_us: int) -> int:
+    """On a long hop, another stripe's packets cost more than its core saves, until it fills a large one.
+
+    journal/serve-between-two-machines.md has the measurements.
+    """
+    return min(max(_LEAST_STRIPE_BYTES, delay_us * _LEAST_BYTES_PER_US), 64 << 10)
+
+
 def allreduce_steps(planner: Planner, op: str, dtype: np.dtype, items: int) -> list[Step]:
     """The source and the result must be the same memory, or apart."""
     topology = planner.topology
@@ -131,7 +139,8 @@ class _Allreduce:
         if not self._two_levels:
             return self._between_hosts(source, result, slot, pipelined, 1)
         planner, items = self._planner, source.size // self._in_bytes
-        least_bytes = max(_LEAST_STRIPE_BYTES, self._costs.stripe_bytes * (len(self._hosts) - 1))
+        for_peers = self._costs.stripe_bytes * (len(self._hosts) - 1)
+        least_bytes = max(_least_stripe_bytes(planner.delay_us), for_peers)
         if planner.topology.nodes is not planner.topology.hosts:
             least_bytes = max(least_bytes, _ONE_MACHINE.frame_bytes)  # A stripe costs frames on its host too.
         worth = items * self._link_bytes // least_bytes
