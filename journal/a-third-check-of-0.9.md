@@ -26,7 +26,7 @@ At full size a shadow served after 84 to 109 ms, and a silent host cost 9.5 to 1
 
 **What stands in the way** of `serve` is the cipher and exact partial sums: bare C takes 70% of our time. With 64 workers it is memory, which has no such measurement yet.
 
-**Two figures are over 10% worse than 0.8.0's:** a restore over TLS, by 14%, and the store between hosts, by about 10%. The second is probably its lease. [A patch](sending-from-a-mapping.patch) wins back half of the first, and is untested.
+**Two figures are over 10% worse than 0.8.0's:** a restore over TLS, by 14%, and the store between hosts, by about 10%. The second is probably its lease. [A patch](sending-from-a-mapping.patch) wins back half of the first, and is untested. [Later runs](two-figures-that-seemed-worse.md) put both within 10%.
 The source grew by 5,800 lines. The manual fell by about a quarter, and not by half; much of that moved to docstrings and to this journal.
 
 ## What the checks found

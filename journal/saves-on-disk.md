@@ -84,5 +84,5 @@ With no limit on the link and a quiet host, in s, for three rounds of one run af
 | Two copies | 0.40 to 0.43 | 0.42 to 0.45 | 0.43 to 0.46 |
 | A restore over the link | 0.30 to 0.33 | 0.35 to 0.36 | 0.32 to 0.33 |
 
-So saves are within 5% of 0.8.0, and that restore is about 14% slower. The patch saves the sender one copy under TLS, and wins back half. It is not applied, since the tests of saves have not run on it.
+So saves are within 5% of 0.8.0. That restore seemed 14% slower, but [alternating runs show no loss](two-figures-that-seemed-worse.md), and no gain from the patch.
 With [huge pages in runs](filling-the-link.md#wrong-guesses-and-what-lost), two copies took 0.46 to 0.52 s on another machine, where 0.8.0 took 0.41 to 0.45.
