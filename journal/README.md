@@ -925,7 +925,8 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Threads left ranks with two versions](threads-left-ranks-with-two-versions.md) | One race is fixed, and a wrong answer is still open. |
 | [A record outlives the controller](a-record-in-a-folder.md) | The first run of an update writes it, and a program serves whatever the record says. |
 | [A starved controller needed two turns for everything](a-starved-controller-needed-two-turns.md) | For a heartbeat, and for the store's lease |
-| [`serve` between two machines](serve-between-two-machines.md) | On several streams it falls behind where bare sockets do not, and sends 2.5 times the packets. |
+| [`serve` between two machines](serve-between-two-machines.md) | Stripes grow with a link's delay, so it sends as few packets as bare sockets. Its p99 is still 1.6 times theirs. |
+| [Two figures that seemed worse](two-figures-that-seemed-worse.md) | On a quiet machine, restores and the store are within 10% of 0.8.0. |
 | [Several programs share a record in etcd](a-record-in-etcd.md) | Agents, and not a lease, say which programs are live, so all serve on without etcd. |
 | [A checksum read its source twice](a-checksum-read-its-source-twice.md) | From a review of new native code and changed tests. One test has its bound back. |
 | [A third check of 0.9.0](a-third-check-of-0.9.md) | The record is built, and `serve` matches Intel MPI's steps but not its p99. |
