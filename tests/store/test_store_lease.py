@@ -239,7 +239,7 @@ def test_an_ending_that_is_interrupted_behind_its_fence_still_ends_the_generatio
 def test_a_request_that_waits_for_the_lease_blames_no_link():
     """Without a word from the store, a client dials again after 2.5 s and gives up after 6."""
     source = """
-        import socket, time, oarlock
+        import secrets, socket
         from oarlock._io.secret import load_secret
         from oarlock._io.loop import Loop
         from oarlock._store.server import StoreServer
@@ -249,7 +249,7 @@ def test_a_request_that_waits_for_the_lease_blames_no_link():
             return now > min(arrivals) + 8
 
         arrivals, loop, listener = set(), Loop(), socket.create_server(("127.0.0.1", 0))
-        (server := StoreServer(loop, "0" * 32, covers=covers)).listen(listener, load_secret())
+        (server := StoreServer(loop, secrets.token_hex(16), covers=covers)).listen(listener, load_secret())
         loop.every(0.125, lambda: (server.reassure_held(), server.answer_held()))
         print(f"127.0.0.1:{listener.getsockname()[1]}")
         loop.run()
