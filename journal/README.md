@@ -134,6 +134,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Pins that do not hash](pins-that-do-not-hash.md) | A later session repeats the first one's plan, and hosts keep its shards. |
 | [Sessions that load at once](sessions-that-load-at-once.md) | Their hosts form one line, and replicas are sources for restores. |
 | [Hashing a first load](hashing-a-first-load.md) | Workers that prove that they have the same files hash them. Otherwise sending overlaps hashing. |
+| [Where a silent host's ten seconds go](a-silent-hosts-ten-seconds.md) | Requests for the silent replica take the GIL from the senders of its shards. |
 | [Filling the link with a checkpoint](filling-the-link.md) | Senders stream runs and hash what they read. Hand-overs of the GIL, and not the cores, had set the pace. |
 | [Steps beside a push into new memory](steps-beside-new-memory.md) | Many pushes took every core, and the call for huge pages locked the worker's address space. |
 | [Pinned arrays](pinned-arrays.md) | Three rules were tried, and one was built and taken out: each costs right programs their recovery. |

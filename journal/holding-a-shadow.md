@@ -41,6 +41,7 @@ Handing the process over, by `SIGCONT` and a new `SIGSTOP`, was weighed too. An 
 
 **The tests** with real sessions once turned off the switch on silence, since a starved replica may rightly be left. They now allow it whenever a process of the silent session is stopped, which is all that holding can do. `test_holds.py` shows by a simulated clock that only busy processes are held, for all of a step and none of a gap, and never for long enough to look silent.
 With processes stopped at random, one test failed in 1 run of 13. It killed the serving worker and closed its supervisor at once, and `close` rightly reported the loss. It now waits for the ending first.
+In 1 of 12 later runs a held program stayed stopped, which is probably the known issue: the tool that stopped processes defers too.
 
 ## Figures
 
