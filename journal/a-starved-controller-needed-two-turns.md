@@ -1,6 +1,6 @@
 # A starved controller needed two turns for everything
 
-**Found by** CI. `test_16_workers_and_busy_loops_sharing_one_core_live[pipe]` ended with "the store did not answer rank 0". That is the only time that it has been seen.
+**Found by** CI. `test_16_workers_and_busy_loops_sharing_one_core_live[pipe]` ended with "the store did not answer rank 0". It [failed once more](the-fence-stopped-the-heartbeat.md) after the fixes here.
 
 ## What did not reproduce it
 
