@@ -123,6 +123,7 @@ def test_an_interrupt_among_frees_frees_each_shared_result_once():
 @pytest.mark.parametrize("call", ["block", "stream", "fetch", "chain"])
 def test_an_interrupted_call_holds_up_no_other_thread_and_leaves_no_request(call):
     source = """
+        import atexit
         def block():
             with session.exclusive():
                 session.send(list.append, layers, turn)
@@ -148,6 +149,8 @@ def test_an_interrupted_call_holds_up_no_other_thread_and_leaves_no_request(call
         for turn in rounds():
             if not session or session.ending or len(session._streams.queues) > 8:
                 session = session.restart() if session else oarlock.Session(2)
+                # Most rounds of `block` end the generation, and a full exit would be most of their time.
+                session.call(lambda: bool(atexit.register(os._exit, 0))).gather()
                 other, layers = session.stream(), session.call(list)
                 block()
             interrupted(globals()[sys.argv[1]])

@@ -7,7 +7,8 @@ import oarlock
 from tests.support.fleet import cli, dead_host, hosts_of, state_of, until
 
 
-def test_each_session_is_shown_with_its_role_version_and_hosts(no_switch_on_silence):
+def test_each_session_is_shown_with_its_role_version_and_hosts(no_switch_on_silence, monkeypatch):
+    monkeypatch.setattr("oarlock._controller.supervision.jobs._HUNG_S", 600)  # Or a third session starts.
     may_finish, made = threading.Event(), []
 
     def set_up(session):
