@@ -91,6 +91,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [How a sum crosses between hosts](between-hosts.md) | Routes chosen beside bare sockets on real links. [A later entry](waiting-for-a-network.md) replaced its rule for spinning. |
 | [What a sum between hosts must cost](what-a-sum-must-cost.md) | The least switches, calls and bytes, beside ours. Fewer switches gained nothing. |
 | [Fewer instructions in a sum](fewer-instructions-in-a-sum.md) | The waiting is one slow core. One native call, idle leaders that send, and the same sum in bare C. |
+| [The limit of 64 workers on 32 cores](the-limit-of-64-workers.md) | Bare C takes about 60% of our time, and would itself miss the target. Nothing was lost since 0.8.0. |
 | [Lending pages to a socket](lending-pages-to-a-socket.md) | A sum's frames leave by `sendfile`, and the peer's next collective frees them. |
 | [Packing partial sums without loss](packing-partial-sums.md) | The float32 partial sums of 16-bit floats cross a link in fewer bytes. |
 | [One frame for each pair of hosts, and finer stripes](one-frame-for-each-pair-of-hosts.md) | A host's leaders divide the other hosts among them, and a link's delay chooses one hop or two. |

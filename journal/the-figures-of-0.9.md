@@ -104,4 +104,4 @@ The last two took turns on a fifth machine, as `rack-64`, which waits 2 s.
 In the two runs with almost no stolen time, no step failed and the p99 was 213 and 261 ms, against a target of 100. With 4 s stolen or more, the load fell behind.
 In turns of equal length we made 0.84 to 1.05 times Intel MPI's steps, so the manual's 0.62 probably overstates its lead. The target of 2 is far off either way.
 
-Steps a second did not rise since 0.8.0, whose two results were at least as good in spite of more stolen time. **These runs do not rule out a loss there.** That needs turns on a quiet host.
+Steps a second did not rise since 0.8.0, whose two results were at least as good in spite of more stolen time. **These runs do not rule out a loss there.** That needs turns on a quiet host. [Those](the-limit-of-64-workers.md) showed none, and replaced the manual's figures for 64 workers.
