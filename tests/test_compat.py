@@ -186,3 +186,22 @@ def test_our_finalizers_stay_out_of_what_python_runs_at_exit():
         weakref.finalize(kept, os.write, 1, b"the user's")
     """
     assert rig.run(source) == "collected the user's"
+
+
+def test_a_markers_source_is_read_though_every_collection_parses_too():
+    code = """if True:
+        import ast, contextlib, dataclasses, gc
+        from oarlock._compat import syntax
+        from oarlock._controller.saved.markers import assigned_in
+
+        gc.callbacks.append(lambda *_: ast.parse("1"))
+        gc.set_threshold(50)
+        assert assigned_in(dataclasses)["", "MISSING"] is False and gc.isenabled()
+        for switch, is_enabled in (gc.enable, True), (gc.disable, False):
+            switch()
+            with contextlib.suppress(SyntaxError):
+                syntax.parse("(")
+            assert gc.isenabled() is is_enabled
+            assert syntax.parse("1").body and gc.isenabled() is is_enabled
+    """
+    subprocess.run([sys.executable, "-c", code], check=True)

@@ -6,7 +6,7 @@ import importlib.util
 from pathlib import Path
 
 import oarlock
-from tests.support import syntax
+from oarlock._compat import syntax
 
 PACKAGE = Path(oarlock.__file__).parent
 LAYERS = [

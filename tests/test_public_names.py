@@ -10,8 +10,8 @@ import pytest
 
 import oarlock
 from oarlock import errors
+from oarlock._compat import syntax
 from tests.support import sessions as rig
-from tests.support import syntax
 
 NAMES = """
     ChannelError CollectiveMismatch CommandError ControllerLost FleetFull Group HostLost LinkFailed

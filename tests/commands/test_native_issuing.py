@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 import oarlock
+from oarlock._compat import syntax
 from oarlock._controller.commands import sequencer
-from tests.support import syntax
 from tests.support.steps import InSteps
 from tests.support.work import Log
 
