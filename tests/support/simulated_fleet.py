@@ -77,7 +77,7 @@ class _Reservation:
     """Both its ends."""
 
     slots = wanted = namesakes = set_aside = cores = machine = 0
-    order, open, draining, went_silent, problem = (), True, False, False, ""
+    order, open, draining, went_silent, problem, kept_for = (), True, False, False, "", ()
 
     def __init__(self, connector, *_):
         self.connector, self._host = connector, connector.reach()

@@ -40,11 +40,13 @@ class RecordNotes:
         if not note.sender:
             self._reservations.let_go_of_kept(label_of(note.name))
             self._reservations.programs_heard_s.pop(label_of(note.name), None)
+            self._reservations.record_names.pop(label_of(note.name), None)
         else:
             is_late = last.serial > note.serial and (last.sender == note.sender or not note.is_fresh)
             note = last if is_late else note
             self._by_name[note.name] = note, now_s()
             self._reservations.programs_heard_s[label_of(note.name)] = now_s()
+            self._reservations.record_names[label_of(note.name)] = note.name
         self._cache.change_pins(note.name, dict.fromkeys(note.shards, True))
         if len(self._by_name) > MAX_NOTES:
             self._take(Note(next(iter(self._by_name))))
