@@ -74,6 +74,12 @@ def ask(supervisor, key=None):
         return model.answer()
 
 
+def lose_session(supervisor):
+    with supervisor.use() as model:
+        model.session.send(os._exit, 1)
+    until(lambda: not supervisor.serving, 60)
+
+
 def answers(supervisor, replicas):
     until(lambda: supervisor.serving == replicas, 60)
     return {ask(supervisor, key) for key in range(20 * replicas)}

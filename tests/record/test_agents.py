@@ -10,8 +10,10 @@ import time
 import pytest
 
 import oarlock
+from oarlock._controller.record.calls import saves_of
+from oarlock._controller.record.claims import release
 from oarlock._host.kept_slots import KeptSlots
-from oarlock._protocol.records import GONE_S, KEPT_SLOTS_S
+from oarlock._protocol.records import GONE_S, KEPT_SLOTS_S, claim_of
 from tests.record import service
 from tests.record.service import answers, ask, become, checkpoint, load, restore_from_file, supervisor_for
 from tests.support.etcd import cluster, needs_etcd
@@ -75,7 +77,8 @@ def test_a_program_that_ends_by_an_error_leaves_its_slots_to_its_name(tmp_path):
             assert answers(first, 2) == {0}
             raise KeyError
         until(lambda: not any(leased(fleet.hosts)), 60)
-        with pytest.raises(oarlock.FleetFull, match="set aside"):
+        until(lambda: status_of(fleet.hosts[0]).records, 60)
+        with pytest.raises(oarlock.FleetFull, match="2 more are set aside for the record of 'chat'"):
             oarlock.Session(1, hosts=fleet.hosts, placement_timeout_s=0.1)
         with supervisor_for(tmp_path, **options) as second:
             assert answers(second, 2) == {0}
@@ -196,3 +199,22 @@ def test_release_waits_from_a_programs_end_and_not_from_its_last_change(tmp_path
             assert time.monotonic() < alive_at + 120
             time.sleep(2)
         assert time.monotonic() - alive_at > GONE_S * 0.75 and not status_of(fleet.hosts[0]).records
+
+
+def test_updates_that_have_lost_their_saves_are_mended_in_turn(tmp_path):
+    with oarlock.local_fleet(1, 2) as fleet:
+        with supervisor_for(tmp_path, hosts=fleet.hosts) as first:
+            for value, key in enumerate("ab"):
+                first.update(load, saved := service.save(fleet.hosts, value, copies=1), key=key)
+                saved.release().result()
+            entries = first._recorder._book.latest.updates
+        for each in entries:
+            release(claim_of("chat", each.id), saves_of(each))
+        until(lambda: not values(fleet.hosts), 60)
+        with supervisor_for(tmp_path, hosts=fleet.hosts, patience_s=0) as second:
+            second._recorder._longest_wait_s = 300  # So a slow start of a session is no failure.
+            with pytest.raises(oarlock.Refused, match=r"lost its files or saves.*key='b'"):
+                second.update(become, 4, key="a")
+        with supervisor_for(tmp_path, hosts=fleet.hosts) as third:
+            third.update(become, 5, key="b")
+            assert ask(third) == 5

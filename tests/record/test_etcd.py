@@ -206,6 +206,35 @@ def test_a_lone_replica_on_which_an_update_fails_comes_back_with_the_old_version
         assert other("ask(supervisor)") == 3
 
 
+def test_a_lone_replica_that_lacks_an_updates_files_comes_back_with_the_old_version(etcd, tmp_path):
+    path = checkpoint(tmp_path / "2.safetensors", 2)
+    with supervisor_for(etcd.url) as one, service.program(etcd.url) as other:
+        one.update(become, 1, key="weights")
+        assert other("ask(supervisor)") == 1
+        service.hooks[2] = lambda model: (load(model, path), model.session.sync(), os.unlink(path))
+        other(f"hooks.update({{2: lambda model: load(model, {path!r})}})")
+        with pytest.raises(oarlock.Overdue, match=f":{other.pid}: FileNotFoundError"):
+            one.update(become, 2, key="weights")
+        assert other("[*{ask(supervisor) for _ in range(50)}]") == [1]
+
+
+def test_a_program_whose_updates_have_lost_their_files_follows_anothers_repair(etcd, tmp_path, monkeypatch):
+    monkeypatch.setenv("OARLOCK_KEEP_MIB", "0")
+    paths = {key: checkpoint(tmp_path / f"{key}.safetensors", at) for at, key in enumerate("ab", 1)}
+    with supervisor_for(etcd.url) as one, supervisor_for(etcd.url) as other:
+        for key, path in paths.items():
+            one.update(load, path, key=key)
+        assert ask(other) == 2
+        for path in paths.values():
+            os.unlink(path)
+        service.lose_session(other)
+        with pytest.raises(FileNotFoundError):
+            ask(other)
+        one.update(become, 3, key="a")
+        one.update(become, 4, key="b")
+        assert ask(one) == ask(other) == 4
+
+
 def test_a_program_that_closes_while_it_takes_an_update_does_not_fail_that(etcd, hosts, monkeypatch):
     def leave(programs, real=programs.Programs.leave):
         published.append(programs._own.problem)
@@ -268,7 +297,7 @@ def test_a_program_that_is_between_sessions_keeps_its_turn(etcd, hosts, monkeypa
             model.session.close()
         updating = pool.submit(one.update, note, 1)
         until(lambda: one._recorder._book.latest.turn, 60)
-        other._recorder._live_others(lambda *_: True)  # As when it waits for others to take a change.
+        other._recorder._programs.live(lambda *_: True)  # As when it waits for others to take a change.
         other.update(note, 2)
         updating.result()
         with one.use() as model:

@@ -1,6 +1,7 @@
 """The next program serves what the last one did, or says why it cannot."""
 
 import asyncio
+import contextlib
 import errno
 import itertools
 import os
@@ -145,6 +146,59 @@ def test_two_functions_that_have_gone_and_new_files_are_mended_in_turn(folder, t
         supervisor.update(note, key="adapter")
         supervisor.resize(2)
         assert answers(supervisor, 2) == {5}
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_updates_that_have_lost_their_files_are_mended_in_turn(folder, tmp_path, monkeypatch, has_served):
+    monkeypatch.setenv("OARLOCK_KEEP_MIB", "0")
+    paths = {key: checkpoint(tmp_path / f"{key}.safetensors", at) for at, key in enumerate("abc", 1)}
+    with contextlib.ExitStack() as stack:
+        supervisor = stack.enter_context(supervisor_for(folder))
+        for key, path in paths.items():
+            supervisor.update(load, path, key=key)
+        os.unlink(paths["a"]), os.unlink(paths["b"]), checkpoint(paths["c"], 9)
+        if has_served:
+            service.lose_session(supervisor)
+        else:
+            supervisor.close()
+            supervisor = stack.enter_context(supervisor_for(folder, replicas=3))
+        for key, following in ("ab", "bc"):
+            with pytest.raises(oarlock.Refused, match=f"lost its files.*key='{following}'"):
+                supervisor.update(note, key, key=key)
+            with pytest.raises((OSError, ValueError), match="put the old files back"):
+                ask(supervisor)
+        supervisor.update(become, 5, key="c")
+        with supervisor.use() as model:
+            assert (model.answer(), model.notes) == (5, [("a",), ("b",)])
+    assert [each.key for each in recorded(folder).updates] == [*"abc"]
+
+
+def test_a_set_up_and_an_update_that_have_lost_their_files_are_mended_in_turn(folder, tmp_path, monkeypatch):
+    monkeypatch.setenv("FIRST_WEIGHTS", first := checkpoint(tmp_path / "1.safetensors", 1))
+    with supervisor_for(folder) as supervisor:
+        supervisor.update(load, second := checkpoint(tmp_path / "2.safetensors", 2), key="weights")
+    checkpoint(first, 3), os.unlink(second)
+    before = recorded(folder).serial
+    with supervisor_for(folder) as supervisor:
+        with pytest.raises(FileNotFoundError):  # For all that it knows, hosts can still serve the record.
+            supervisor.replace()
+        with pytest.raises(ValueError, match="call replace"):
+            supervisor.update(note, key="weights")
+        assert recorded(folder).serial == before
+        with pytest.raises(oarlock.Refused, match="key='weights'"):
+            supervisor.replace()
+        supervisor.update(note, key="weights")
+        assert ask(supervisor) == 3
+
+
+def test_no_change_is_proven_without_an_update_that_merely_raises(folder):
+    with supervisor_for(folder) as supervisor:
+        supervisor.update(become, 1, key="weights")
+    service.hooks[1] = fail
+    with supervisor_for(folder) as supervisor:
+        with pytest.raises(KeyError):
+            supervisor.update(note, key="notes")
+        assert [each.key for each in recorded(folder).updates] == ["weights"]
 
 
 @pytest.mark.parametrize(

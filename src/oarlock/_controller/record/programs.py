@@ -12,7 +12,7 @@ import ipaddress
 import os
 import secrets
 import socket
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -139,3 +139,17 @@ class Programs:
                 each for each, does in zip(addresses, pool.map(denies, addresses), strict=True) if does
             }
         return all(any(node.address in denying for node in nodes) for nodes in program.sessions)
+
+    def live(self, wanted: Callable[[str, Program], bool] = lambda *_: False) -> dict[str, Program]:
+        """Of the others. Hosts are asked about those that are `wanted`."""
+        others = self.others()
+        gone = self.remove_gone({n: each for n, each in others.items() if wanted(n, each[0])})
+        return {name: program for name, (program, _) in others.items() if name not in gone}
+
+    def describe(self, name: str, program: Program) -> str:
+        """One that holds a change up."""
+        why = program.problem or (
+            "it has not finished, and its hosts do not say that it has ended. If it and they have gone for "
+            f"good, delete {self._book.store.where(PROGRAMS + name)}"
+        )
+        return f"\n  the program {program.controller}: {why}"

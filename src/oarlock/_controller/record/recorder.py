@@ -34,8 +34,8 @@ from oarlock._controller.record.format import Entry, Program, Record, Turn
 from oarlock._controller.record.notes import Notes
 from oarlock._controller.record.presence import Presence
 from oarlock._controller.record.programs import Programs
+from oarlock._controller.record.repair import Repair
 from oarlock._controller.record.serving import Serving
-from oarlock._controller.record.store import PROGRAMS
 from oarlock._controller.session import Session
 from oarlock._controller.supervision.builder import Builder
 from oarlock._controller.supervision.kept_updates import Update, kept_before
@@ -89,6 +89,7 @@ class Recorder:
         self._programs = Programs(self._book, builder.is_local)
         self._notes = Notes(self._programs.id, self._book.is_fresh)
         self._serving = Serving(name, roster, builder, scheduler)
+        self._repair = Repair(roster, self._serving)
         self._calls: deque[tuple[Waiter[Any], Entry]] = deque()
         self._news: queue.SimpleQueue[None] = queue.SimpleQueue()
         self._owning, self._opening = threading.Lock(), threading.Lock()
@@ -97,8 +98,7 @@ class Recorder:
         self._layouts: list[tuple[Node, ...]] = []
         self._replacing: tuple[int, Entry, Waiter[Any]] | None = None
         self.left_out: dict[Update, str] = {}
-        """With why. Sessions go without them to prove a change, and never serve. Or two such updates would
-        each keep the other from being replaced."""
+        """As in `Repair`, for the call that is under way."""
         self._recorded_hosts: set[str] = set()
         self._releases: dict[str, list[Future[bool]]] = {}
         self._retry: tuple[int, float, float] = 0, 0, 0
@@ -308,6 +308,7 @@ class Recorder:
         """Returns the record, once new sessions get its version. Raises if they cannot."""
         serving, programs = self._serving, self._programs
         serving.look()
+        self._repair.look()
         while not serving.has(record := self._book.read()):
             serial, due, pause_s = self._retry if self._retry[0] == record.serial else (record.serial, 0, 0)
             is_anew = serving.must_start_anew(programs.least)
@@ -324,6 +325,8 @@ class Recorder:
             except Exception as error:
                 if self._builder.is_closed:  # That is no failure to take it.
                     raise
+                if not is_anew and serving.must_start_anew(programs.least):
+                    continue
                 if isinstance(error, SessionEnded) and not pause_s:  # Most likely a fault, and not its own.
                     self._retry = serial, 0, _FIRST_RETRY_S / 2
                     continue
@@ -345,10 +348,13 @@ class Recorder:
                 if not is_wanted():
                     return None
                 self._pause(_LOOK_S)
+            if not waiter.replica and waiter.error:
+                raise waiter.error
+        except BaseException:
+            self._repair.learn_from(waiter, self.left_out)
+            raise
         finally:
             waiter.has_left = True
-        if not waiter.replica and waiter.error:
-            raise waiter.error
         return waiter.replica
 
     def _tidy(self, record: Record) -> None:
@@ -358,7 +364,7 @@ class Recorder:
         if new := [*self._notes.hosts.keys() - self._recorded_hosts]:
             self._book.change(lambda r: replace(r, hosts=(*dict.fromkeys([*r.hosts, *new]),)[-_MOST_HOSTS:]))
             self._recorded_hosts.update(new)
-        if record.dropped and all(each.serial >= record.serial for each in self._live_others().values()):
+        if record.dropped and all(each.serial >= record.serial for each in self._programs.live().values()):
             for each in record.dropped:
                 if each.id not in self._releases:
                     self._releases[each.id] = release(claim_of(self._name, each.id), saves_of(each))
@@ -369,19 +375,20 @@ class Recorder:
     def _end_turn(self, entry: Entry, record: Record) -> Record:
         return without_turn(record) if self._has_turn(record, entry) else record
 
-    def _live_others(self, wanted: Callable[[str, Program], bool] = lambda *_: False) -> dict[str, Program]:
-        """Hosts are asked about those that are `wanted`."""
-        others = self._programs.others()
-        gone = self._programs.remove_gone({n: each for n, each in others.items() if wanted(n, each[0])})
-        return {name: program for name, (program, _) in others.items() if name not in gone}
-
     def _answer(self, call: Waiter[Any], entry: Entry) -> None:
-        try:
-            if call.is_waiting:
+        self._repair.begin_call()
+        while call.is_waiting:
+            self._repair.is_worth_retrying = False
+            try:
                 call.settle(self._carry_out(call, entry))
-        except BaseException as error:
-            call.error = error
-            call.settle()
+            except BaseException as error:
+                if not self._repair.is_worth_retrying or _RECORDED in getattr(error, "__notes__", ()):
+                    call.error = error
+                    return call.settle()
+                entry = replace(
+                    entry, id=secrets.token_hex(8)
+                )  # Hosts may have released the last one's claim.
+                call.update = call.update and update_of(entry, self._name)
 
     def _carry_out(self, call: Waiter[Any], entry: Entry) -> Replica[Any] | None:
         if not (base := self._take_turn(call, entry)):
@@ -398,8 +405,8 @@ class Recorder:
             return (call.is_waiting and not is_overtaken) or bool(serial())
 
         try:
-            if not self._roster.serving and (update or not self._live_others()):
-                self.left_out = self._serving.unrunnable(base, update)
+            if not self._roster.serving and (update or not self._programs.live()):
+                self.left_out = self._repair.left_out(base, update)
             if update:
                 RecordsClaim.of(update).secure(saves_of(entry))
                 update.record = partial(self._record_update, update, entry, [*self.left_out.values()])
@@ -450,10 +457,10 @@ class Recorder:
             seen, seen_at = left, seen_at if left == seen else time.monotonic()
             holder = left.program if left and is_shared and left.program != self._programs.id else ""
             is_new = time.monotonic() < seen_at + _STARTING_S
-            live = self._live_others(partial(_may_be_gone, holder, is_new)).get(holder) if holder else None
+            live = self._programs.live(partial(_may_be_gone, holder, is_new)).get(holder) if holder else None
             if live or (holder and is_new):
                 if waited_s > self._longest_wait_s:
-                    who = self._describe(holder, live) if live else " try again"
+                    who = self._programs.describe(holder, live) if live else " try again"
                     raise Overdue(f"nothing was changed, since another change took {waited_s:.0f} s:{who}")
                 self._pause(_POLL_S)
             elif self._has_turn(record := self._book.change(take), entry):
@@ -469,7 +476,7 @@ class Recorder:
             now, trouble = time.monotonic(), ""
             try:
                 is_due = now > surveyed + _SURVEY_S
-                live = self._live_others(partial(_is_behind, serial if is_due else 0))
+                live = self._programs.live(partial(_is_behind, serial if is_due else 0))
                 heard, surveyed = now, time.monotonic() if is_due else surveyed
                 if not (behind := {name: each for name, each in live.items() if each.serial < serial}):
                     return
@@ -477,7 +484,7 @@ class Recorder:
             except OarlockError as error:
                 trouble, is_late = f"\n  {error}", now - heard > min(_UNHEARD_S, self._longest_wait_s)
             if is_late:
-                names = "".join(self._describe(*each) for each in behind.items()) + trouble
+                names = "".join(self._programs.describe(*each) for each in behind.items()) + trouble
                 raise Overdue(f"this program has the change, but others may not yet:{names}\n{_RECORDED}")
             self._pause(_LOOK_S)
 
@@ -486,10 +493,3 @@ class Recorder:
             return 0
         is_busy = program.taking > program.serial
         return self._longest_wait_s if is_busy else min(_UNHEARD_S, self._longest_wait_s)
-
-    def _describe(self, name: str, program: Program) -> str:
-        why = program.problem or (
-            "it has not finished, and its hosts do not say that it has ended. If it and they have gone for "
-            f"good, delete {self._book.store.where(PROGRAMS + name)}"
-        )
-        return f"\n  the program {program.controller}: {why}"

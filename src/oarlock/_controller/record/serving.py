@@ -11,12 +11,11 @@ from oarlock._controller.record.calls import require_functions, saves_of, update
 from oarlock._controller.record.format import FN, PREPARE, SET_UP, Entry, Record, StoredPin
 from oarlock._controller.record.pin_data import pin_of, stored
 from oarlock._controller.supervision.builder import Builder
-from oarlock._controller.supervision.kept_updates import Update, kept_before
+from oarlock._controller.supervision.kept_updates import Update
 from oarlock._controller.supervision.roster import Roster
 from oarlock._controller.supervision.scheduler import POLL_S, Scheduler
 from oarlock._controller.supervision.waiter import Waiter
 from oarlock._io.secret import load_secret
-from oarlock.errors import Refused
 
 
 class Serving:
@@ -50,6 +49,10 @@ class Serving:
     def look(self) -> None:
         self._has_served |= bool(self._roster.open)
 
+    def give_up_falling_back(self) -> None:
+        """No session serves, and none can be set up with the version that it has."""
+        self._has_served = False
+
     def must_start_anew(self, least: Record | None) -> bool:
         """Otherwise it has a version to fall back on, should it fail to take a later one."""
         roster = self._roster
@@ -60,20 +63,6 @@ class Serving:
     def has_everywhere(self, record: Record) -> bool:
         roster = self._roster
         return self.has(record) and all(each.version == roster.adopted for each in roster.serving)
-
-    def unrunnable(self, record: Record, update: Update | None) -> dict[Update, str]:
-        """Kept updates whose functions this program lacks, and that a call after `update` can replace."""
-        kept, found = self._roster.kept, {}
-        entries = {each.serial: each for each in record.updates}
-        for each in kept_before(kept, update) if update else kept:
-            if each not in kept_before(kept, Update(bool, key=each.key)) and (not update or update.key):
-                try:
-                    require_functions(entries[each.serial])
-                except Refused as error:
-                    found[each] = (
-                        f"{error}. No session can serve until update(fn, key={each.key!r}) replaces it"
-                    )
-        return found
 
     def owners(self, update: Update | None) -> dict[str, object]:
         """What stands for each function in `Pins`. None is for `set_up`."""

@@ -468,7 +468,7 @@ class Planner(Generic[_T]):
             _log.error("the supervisor could not set up a session", exc_info=error)
         has_hope = any(not self.seems_hung(each, now) for each in self.set_ups)
         for waiter in concerned:
-            waiter.error = attempt.gave_up or error
+            waiter.error, waiter.last_attempt = attempt.gave_up or error, (error, failed)
             is_overdue = now >= waiter.since + waiter.patience_s and not has_hope
             if attempt.gave_up or not isinstance(error, RETRIED) or is_overdue:
                 waiter.settle()
