@@ -465,9 +465,8 @@ class SlotSearch:
         if set_aside := left + sum(each.set_aside for each in probe.offers.values()):
             names = sorted({name for each in probe.offers.values() for name in each.kept_for})
             kept = f"the record of {', '.join(map(repr, names[:5]))}, a minute from its program's loss, or "
-            problems.insert(
-                0, f"{set_aside} more are set aside for {kept * bool(names)}sessions ahead in line"
-            )
+            whom = f"{kept * bool(names)}sessions that are ahead in line"
+            problems.insert(0, f"{set_aside} more are set aside for {whom}")
         if unasked:
             problems.insert(0, f"{unasked} hosts were not asked: a longer placement_timeout_s asks more")
         details = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_SHOWN])
