@@ -31,6 +31,15 @@ def test_a_lone_replicas_update_goes_to_a_second_session_and_the_long_request_fi
         assert f'oarlock_switches_total{{reason="updated",session="{name}"}} 1.0' in oarlock.metrics()
 
 
+def test_an_idle_replicas_update_goes_to_a_second_session_too():
+    with replicated(1) as supervisor, ThreadPoolExecutor(1) as pool, supervisor.use() as first:
+        updating = pool.submit(supervisor.update, load(1))
+        until(lambda: supervisor._roster.paused, 60)
+        supervisor._scheduler.updater._call[1].runs[supervisor._roster.serving[0]].since -= 300
+        updating.result()
+        assert (first.answer(), pool.submit(ask, supervisor).result()) == (0, 1)
+
+
 def test_a_second_session_leaves_out_the_update_that_this_one_replaces():
     files = {"old": 1}
     with replicated(1) as supervisor, ThreadPoolExecutor(1) as pool:

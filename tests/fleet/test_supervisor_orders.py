@@ -210,3 +210,16 @@ def test_one_long_request_holds_up_only_its_own_replica_which_is_replaced_in_the
             assert len(roster.open) >= (count // 2 if now < 6 else count - 1)
             assert now < 6 or (roster.shown is rollout.update and (held in roster.serving or now > 60))
         assert roster.latest is rollout.update and "held an update up" in str(held.ejection)
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_with_no_request_waiting_only_a_lone_replicas_long_block_brings_a_second_session(count):
+    roster = Roster(count, 0)
+    roster.standbys = [Replica(StandIn(str(host), 0), None, 0, 0) for host in range(count)]
+    roster.review()
+    rollout = Rollout(roster, Update(id), 60, 300)
+    for each in roster.serving:
+        each.blocks.add(Gate())
+    for now in range(61):
+        assert not rollout.advance(now, may_finish=True) and not rollout.is_over
+        assert bool(roster.wants_second) == (count == 1 and now > 31)
