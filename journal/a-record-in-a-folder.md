@@ -31,6 +31,20 @@ One file, replaced by `rename` after `fsync`: a line with the format and a check
 
 For 1,000 tensors on 64 ranks a pin has 326 kB, and takes 0.13 s to encode. Decoding it took 2.4 and 2.8 s on a busy machine, nearly all in making each rank's share again, as a first load must too. Making a share only once its bytes are wanted would save that, and is not built.
 
+## Mending one that has lost files or saves
+
+A lost function can be seen by looking. Lost files and saves show only when a session repeats their update, so two such updates each failed the other's replacement, for good.
+
+| Option | Verdict |
+|---|---|
+| Look for the files first | Hosts may have the shards without them, and a file may have other bytes. |
+| Leave the update out as soon as a set-up fails in it | A holder that is away for a moment would turn a good update into a refusal. The set-up's thread would also race with the write. |
+| Remember failures between calls | A program that makes one call and exits would never get further, and what it remembers may have come back. |
+| **A call that has failed in such an update runs again without it** | No call that used to succeed changes. A lost save costs `patience_s` first, since its hosts may return. |
+
+A program that has served also stops falling back on its own version then, or it could never follow another's repair. Only a failure in a *kept* update counts: a follower that lacks the files of a new one must keep its old version.
+`replace()` leaves one out only once `set_up` has been seen to fail its own pin.
+
 ## What agents keep
 
 | | Chosen | Rejected |
@@ -42,6 +56,10 @@ For 1,000 tensors on 64 ranks a pin has 326 kB, and takes 0.13 s to encode. Deco
 Notes were first ordered by the record's serial. The same check put a record back from a backup, and agents ignored its notes. Ordering only one program's notes was wrong too: one that was cut off from etcd unpinned the latest shards. Now an older note wins only if its sender has just read the record.
 
 At first only a kill or silence kept the slots. But most programs die of an exception, which closes their supervisor in good order, and so gave the slots to the rival. Such a close now tells agents that the program has failed.
+
+**Shards do not outlast their agents,** which falls short of the aim that hosts keep recorded weights until the record lets go. The pins do come back, with the next session there. The bytes were only in memory, so a power cut needs the files.
+Writing them to the state folder was designed, and not built or timed. It needs three rules that do not exist: one that keeps a model, at each update, from filling the disk of saves that cannot be made again; one that keeps its writes out of their way; and a wait in loads, which now give a shard that is being filled 3 s.
+A durable save has all three, and `tests/record/test_restarts.py` shows it coming back. The other case is an expected failure there.
 
 The program also lists where its sessions are. Its successor asks those hosts first, with the same layout, so it finds the slots and the shards in a fleet of any size.
 

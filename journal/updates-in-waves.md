@@ -55,6 +55,9 @@ In three runs, no request waited over 0.73 s, and the update took 2.9 to 3.0 s.
 While that is set up, the update still takes the first replica if it finds it idle. If it is refused, the update lets the blocks that were in its way end, and then waits as 0.8.0 did. Failing at once would have left a model
 that fills its hosts, and always has requests open, with no way to be updated.
 
+At first only a waiting request began this, so beside one long stream an idle service failed an update that a busy one took in a second. Now the update also gives way after half of `retire_timeout_s`, and at least 10 s, as if a request had come.
+Doing so after 0.7 s would set up a second session for every slow request, though nobody waits. The first try counted the wait against the second session's `patience_s`, which with a long `retire_timeout_s` had already run out.
+
 ## Between steps
 
 Such an update is the same rollout, except that it does not wait for blocks. On each session it keeps new steps out, waits for the open ones, and then opens the block that `exclusive` uses. Ordering the steps only as they are issued
