@@ -78,8 +78,9 @@ def test_a_program_that_ends_by_an_error_leaves_its_slots_to_its_name(tmp_path):
             raise KeyError
         until(lambda: not any(leased(fleet.hosts)), 60)
         until(lambda: status_of(fleet.hosts[0]).records, 60)
-        with pytest.raises(oarlock.FleetFull, match="2 more are set aside for the record of 'chat'"):
-            oarlock.Session(1, hosts=fleet.hosts, placement_timeout_s=0.1)
+        for timeout_s in (1e-4, 0.1):  # The first hears only the agent's greeting.
+            with pytest.raises(oarlock.FleetFull, match="2 more are set aside for the record of 'chat'"):
+                oarlock.Session(1, hosts=fleet.hosts, placement_timeout_s=timeout_s)
         with supervisor_for(tmp_path, **options) as second:
             assert answers(second, 2) == {0}
         assert status_of(fleet.hosts[0]).free == 2
