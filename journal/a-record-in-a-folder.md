@@ -57,6 +57,8 @@ Notes were first ordered by the record's serial. The same check put a record bac
 
 At first only a kill or silence kept the slots. But most programs die of an exception, which closes their supervisor in good order, and so gave the slots to the rival. Such a close now tells agents that the program has failed.
 
+`FleetFull` names the record that keeps the slots. Its test then failed in 2 runs of 25, for an older reason: a search that ran out of time after an agent's greeting had ignored what that said was set aside.
+
 **Shards do not outlast their agents,** which falls short of the aim that hosts keep recorded weights until the record lets go. The pins do come back, with the next session there. The bytes were only in memory, so a power cut needs the files.
 Writing them to the state folder was designed, and not built or timed. It needs three rules that do not exist: one that keeps a model, at each update, from filling the disk of saves that cannot be made again; one that keeps its writes out of their way; and a wait in loads, which now give a shard that is being filled 3 s.
 A durable save has all three, and `tests/record/test_restarts.py` shows it coming back. The other case is an expected failure there.

@@ -74,7 +74,28 @@ Two agents with 10,000 values each had them all back 11 s after they were starte
 | 2 | 0.94, the link | 1.41 | 1.50 | 1.21 | 0.04 |
 
 On four crowded cores with 512 MiB at 3 Gbit/s, the ratios were 1.26 and 1.17. A timeline of its rounds showed no wait but the workers' copy, and then the link or the write: with two copies, the last sync and the confirmation took under 10 ms together.
-That copy takes 0.09 s a GiB on 8 quiet cores, so I expect about 1.15. **That has still not been seen.**
+That copy takes 0.09 s a GiB on 8 quiet cores, so I expected about 1.15.
+
+**On a quiet host the aim is met,** with no change to the path. Three runs of three rounds each, in which the cores waited for 0.1 to 0.6 s in 100:
+
+| Copies | Limit, s | Durable, s | Ratio |
+|---|---|---|---|
+| 1 | 0.333, 0.315, 0.312, the write | 0.376, 0.373, 0.337 | 1.13, 1.19, 1.08 |
+| 2 | 0.921, 0.910, 0.905, the link | 1.107, 1.101, 1.057 | 1.20, 1.21, 1.17 |
+
+**Caches in memory are no slower than on 0.8.0.** The two took turns on that machine, with TLS and no limit on the link. Each page has 180 KiB on each of four workers, as a stand-in for the chat server's, which was not itself run.
+The figures are ms for a page, in three runs. During 0.8.0's first the cores waited for 12 s. All but the last two rows are medians of five rounds, with two copies.
+
+| `durable=False` | 0.8.0 | Now |
+|---|---|---|
+| Saving 300 at once | 4.26, 3.93, 3.19 | 3.96, 3.63, 3.30 |
+| Restoring those | 3.27, 3.03, 2.83 | 3.20, 2.98, 2.86 |
+| Saving one at a time | 9.25, 7.68, 6.68 | 7.47, 6.84, 6.47 |
+| Restoring those | 7.00, 6.40, 5.11 | 5.81, 5.70, 5.51 |
+| Saving 1,000 at once, with one copy | 1.42, 1.28, 1.03 | 1.06, 1.48, 1.05 |
+| Restoring those | 4.67, 2.91, 2.74 | 3.07, 3.26, 2.67 |
+
+One pair of runs on three cores, beside a test suite, had the new code about a fifth slower in each of the first four rows. Its rounds varied by a factor of 1.5 to 4, and it was not repeated.
 
 With no limit on the link and a quiet host, in s, for three rounds of one run after a first:
 
