@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from safetensors.numpy import save_file
 
 import oarlock
 from oarlock._codec.definitions import MAX_ENTRIES
+from oarlock._controller.commands import async_bridge
 from tests.codec.scripts import run
 from tests.commands.test_aio import echo_while_changing, held_back
 
@@ -70,6 +72,55 @@ def test_only_the_bytes_of_large_arrays_are_borrowed(local, how):
         value = {"ballast": ballast, "small": np.zeros(4), "strided": np.zeros(8)[::2], "items": [0]}
         ref = asyncio.run(main(value | {"model": cls()}))
         assert local.call(read, ref).gather() == [(0, 0, 0, 0)] * 4
+
+
+async def give(aio, how, values):
+    """Returns the ref, and what each of four ranks should then have."""
+    expected = copy.deepcopy(values if how == "scatter" else values[:1] * 4)
+    return await (aio.scatter(values) if how == "scatter" else aio.put(values[0])), expected
+
+
+@pytest.mark.parametrize("how", ["put", "scatter"])
+@pytest.mark.parametrize("depth", [None, 2])
+def test_a_small_value_needs_no_thread(local, monkeypatch, how, depth):
+    async def main(stream):
+        for number in range(100):
+            async with stream.step() if number % 2 else contextlib.nullcontext():
+                ref, expected = await give(stream.aio, how, [[number, rank] for rank in range(4)])
+            assert ref.gather() == expected
+
+    started, start = [], async_bridge.start_thread
+    monkeypatch.setattr(async_bridge, "start_thread", lambda *each: started.append(0) or start(*each))
+    asyncio.run(main(local.stream(depth)))
+    assert len(started) < 50  # One that meets another thread at a lock does get one.
+
+
+@pytest.mark.parametrize("how", ["put", "scatter"])
+@pytest.mark.parametrize("depth", [None, 2])
+def test_a_small_value_that_must_wait_has_and_keeps_its_place(local, how, depth):
+    async def main(stream, values):
+        with held_back(local):
+            calls = give(stream.aio, how, values), stream.aio.call(int)
+            issued = asyncio.gather(*calls)
+            await asyncio.sleep(0)
+            values[0][0] = 9
+        (ref, expected), later = await issued
+        assert ref.gather() == expected
+        assert later.get() == 0
+        assert ref.command < later.command
+
+    asyncio.run(main(local.stream(depth), [[rank] for rank in range(4)]))
+
+
+@pytest.mark.parametrize(("how", "size_bytes"), [("put", 800_000), ("scatter", 200_000)])
+def test_small_values_beyond_a_steps_room_are_pushed(local, how, size_bytes):
+    async def main():
+        async with local.step():
+            given = [await give(local.aio, how, [bytes([n]) * size_bytes] * 4) for n in range(20)]
+        for ref, expected in given:
+            assert ref.get(3) == expected[3]
+
+    asyncio.run(main())
 
 
 @pytest.mark.parametrize("state", ["new", "changed", "forgotten"])
