@@ -241,7 +241,9 @@ class Held:
             raise MustPush
         return self.hold(Prepared(kind, 0, whole, ranks, (), None, args), source=(kind, whole, ranks, args))
 
-    def submit(self, prepared: Prepared, room_bytes: int, brought: Brought | None) -> Any:
+    def submit(
+        self, prepared: Prepared, room_bytes: int, brought: Brought | None, ahead: Prepared | None = None
+    ) -> Any:
         """Copies or pushes its payload. Returns the ref, if it has a result."""
         payload, queue = prepared.payload, self.queue
         if isinstance(payload, list):
@@ -252,11 +254,11 @@ class Held:
             elif queue.gate and self._is_withdrawn(queue.gate, prepared.kind):
                 prepared = prepared._replace(payload=b"")
             elif queue.gate:
-                return queue.gate.push(prepared, lambda pushed: self.hold(pushed, brought))
+                return queue.gate.push(prepared, lambda pushed: self.hold(pushed, brought, ahead))
             else:
                 with queue.transfer() as transfer:
-                    return self.hold(prepared.pushed(queue, transfer), brought)
-        return self.hold(prepared, brought)
+                    return self.hold(prepared.pushed(queue, transfer), brought, ahead)
+        return self.hold(prepared, brought, ahead)
 
     def _is_withdrawn(self, gate: Gate, kind: int) -> bool:
         """Before a push, which would make the calls behind it late too."""
@@ -267,8 +269,14 @@ class Held:
             unit.reason = unit.reason or expired(unit)
         return bool(unit.reason)
 
-    def hold(self, prepared: Prepared, brought: Brought | None = None, source: object = None) -> Any:
-        """Its payload is bytes, and empty if its push was too late. Any `brought.ahead` is `Prepared` too."""
+    def hold(
+        self,
+        prepared: Prepared,
+        brought: Brought | None = None,
+        ahead: Prepared | None = None,
+        source: object = None,
+    ) -> Any:
+        """Its payload is bytes, and empty if its push was too late. `ahead` is a definition that it needs."""
         queue, own, (kind, detail, payload, ranks, refs, _, _, staged, *_) = (
             self.queue,
             ticket.get(),
@@ -281,7 +289,8 @@ class Held:
         outer, whole = wrapped(kind, [payload], ranks, busy_s, 0, step)
         call = Call(source or prepared, step, busy_s, ref, (outer, detail, whole, ranks))
         calls, size_bytes = [call], len(payload) + MIN_COST_BYTES
-        if ahead := brought and brought.ahead:
+        if ahead:
+            assert type(ahead.payload) is bytes
             outer, whole = wrapped(ahead.kind, [ahead.payload], ahead.ranks, busy_s)
             calls.insert(0, Call(ahead, 0, busy_s, None, (outer, ahead.detail, whole, None)))
             size_bytes += len(ahead.payload) + MIN_COST_BYTES
