@@ -919,6 +919,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [One thread reads for all sessions](one-thread-for-io.md) | With native steps and fetches, and a watcher for a tenant that blocks it |
 | [Requests at 32 replicas](requests-at-32-replicas.md) | A thread that needs no GIL makes a busy controller's small writes. The rest is evenly spread Python. |
 | [Where a request goes](where-a-request-goes.md) | With 32 replicas the GIL is hardly ever free, and the event loop alone takes more than the target allows. Four trials gained too little. |
+| [A small `aio` value took a thread](a-small-aio-value-took-a-thread.md) | It is issued on the event loop, in under half the time. It also has the other gaps between a call and its namesakes. |
 | [Saves across a real loss of power](a-real-loss-of-power.md) | Three hosts drop their unsynced writes at once |
 | [A review of the tests that changed with whole steps](tests-that-changed-with-whole-steps.md) | What they had lost, and what their old workloads found |
 | [A damaged renewal blamed the controller](a-damaged-renewal-blamed-the-controller.md) | The agent took any loss of that connection for its death. |
