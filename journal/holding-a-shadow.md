@@ -100,3 +100,6 @@ After a host went silent, on three shared cores, the rescue began at 1.07 s and 
 | … with free spells of 0.1 s, as the load was falling | 0.28, 0.48, 0.39, 0.18, 0.39 |
 
 We did not find the cause of the 1.45 s. The machine's load average was 70 then.
+
+On a quiet machine of 32 cores, six kills later cost 0.13, 0.13, 0.14, 0.15, 0.15 and 0.14 s, against a target of 0.5.
+The same code gave 1.37, 1.12, 3.04, 0.50 and 0.72 on four cores of a machine whose load average was 110. That was not traced.
