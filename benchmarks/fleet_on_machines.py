@@ -3,19 +3,22 @@
 Run it on all the machines at once, with the same arguments but for INDEX. They need the same Oarlock,
 `OARLOCK_TOKEN` and `OARLOCK_TLS`, and clocks that agree. Machine 0 runs no agents, since it times `status`.
 The last domain runs no controllers, and freezes halfway through. Further options go to the benchmark.
-Afterwards, `--summarize` merges the machines' folders.
+Afterwards, `--summarize` merges the machines' folders. Each also has `load.jsonl`, with the machine's counters.
 """
 
 from __future__ import annotations
 
 import argparse
 import contextlib
+import json
 import os
 import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -58,6 +61,34 @@ def send(number: int, pids: list[int]) -> None:
             os.kill(pid, number)
 
 
+def kind_of(pid: int) -> str:
+    if (name := Path(f"/proc/{pid}/comm").read_text().strip()).startswith("oarlock-"):
+        return name.rstrip("0123456789")
+    command = Path(f"/proc/{pid}/cmdline").read_text()
+    return next((word for word in ("agent", "status", "fleet") if word in command), name)
+
+
+def meter(path: Path) -> None:
+    """Notes the kernel's totals every second, and those of each kind of live process every fifth."""
+    with path.open("w", buffering=1) as file:
+        while True:
+            ticks = [*map(int, Path("/proc/stat").read_text().split()[1:9])]
+            names, counts = (
+                line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line
+            )
+            tcp = dict(zip(names, counts, strict=True))
+            line = {name: int(tcp[name]) for name in ("ActiveOpens", "CurrEstab", "OutSegs", "RetransSegs")}
+            cpu_s = {"busy": (sum(ticks[:3]) + sum(ticks[5:7])) / 100, "stolen": ticks[7] / 100}
+            if (at := time.time()) % 5 < 1:
+                kinds = Counter[str]()
+                for pid, fields in process_tree(os.getpid()).items():
+                    with contextlib.suppress(OSError):
+                        kinds[kind_of(pid)] += int(fields[11]) + int(fields[12])
+                cpu_s |= {kind: total / 100 for kind, total in kinds.items()}
+            print(json.dumps({"at": round(at, 2), **line, "cpu_s": cpu_s}), file=file)
+            time.sleep(1 - time.time() % 1)
+
+
 @contextlib.contextmanager
 def running_agents(plan: Plan, count: int, domain: str, out: Path) -> Iterator[None]:
     agents = []
@@ -91,6 +122,7 @@ def run(arguments: argparse.Namespace, further: list[str]) -> None:
     staying = len(machines) - len(domains[-1]) // plan.agents
     sessions = round(plan.sessions * sum(map(len, domains)) / PLANS[arguments.plan].agents)
     start, duration = arguments.start_at, arguments.duration
+    threading.Thread(target=meter, args=(out / "load.jsonl",), daemon=True).start()
     with running_agents(plan, plan.agents * bool(index), f"rack{(index - 1) // size}", out):
         if index >= staying:
             time.sleep(max(0, start + duration / 2 - 2 - time.time()))

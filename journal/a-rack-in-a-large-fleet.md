@@ -98,6 +98,17 @@ This has not met real machines. Where every host is robbed, a search makes a who
 | A controller tells the agent of its verdict | It would cover slow links too. But one program's wrong guess would steer all others, and the other agents of a machine would not hear. |
 | A multi-host standby must have spare cores to take over | The set-up is then already paid for, and its slots held. |
 
+## The questions for 5,000 hosts
+
+One machine carries 200 agents with their workers, so a list of 5,000 addresses was all that it could try. These need that many real agents, each with its own connections and saved values:
+
+1. Do 1,000 controllers that search at once all serve within 30 s? If not, does the time go to the search, the start, the push or the first sum, and are the machines' cores full meanwhile?
+2. When a domain of 4% goes from a fleet that is 90% full, is a value lost, does another session see an error, and where do the struck sessions' 10 s go?
+3. Do restores begin to ask the whole fleet, and do repairs or sweeps load the hosts that were not struck? Each machine now notes its dials, connections and processor time every second.
+4. Do an agent's idle cost and connections grow with the fleet?
+
+100 machines had no cores to spare, so this takes 151, for one run of 120 s. The 900 hosts run again only if these machines are robbed as the last were, since nothing else would try the change to placement.
+
 ## Open
 
 - A recovery cannot take the slots of another program's move.

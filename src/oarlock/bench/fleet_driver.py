@@ -88,6 +88,7 @@ class _Serving:
         words = shard(load.shard_bytes + 8 * workers, seed).view("i8")
         windows = [words[rank : rank - workers] for rank in range(workers)]
         self._shards = session.scatter(windows, keep=True)
+        self._generation.pushed_at = time.time()
         self._sum_of_firsts = sum(int(window[0]) for window in windows)
         self._ledgers, self._expected, self._slow = session.call(Ledger), Ledger(), SlowSteps(session)
         self._keys = zipf_keys(load.seed, 1 << 16)
@@ -127,7 +128,9 @@ class _Serving:
     def serve(self, seat: _Seat, end: float, is_serving: Callable[[_Serving], bool]) -> bool:
         """Holds the load until `end`, on the monotonic clock. False after a switch. Raises any ending."""
         load, session, reason = self._load, self._session, "the supervisor switched"
+        self._generation.taken_at = time.time()
         seat.values.check(session)
+        self._generation.restored_at = time.time()
         self._start_step(seat, time.monotonic()).result()
         before = self._one_a_host.call(_read_machine).gather()
         start, steps = time.monotonic(), 1

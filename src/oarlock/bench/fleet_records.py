@@ -32,6 +32,10 @@ class Generation(Struct):
     """When the load moved to the next, although this one lived."""
     left_because: str = ""
     domains: int = 1
+    pushed_at: float | None = None
+    taken_at: float | None = None
+    """When the load came to it. A replacement may be set up long before."""
+    restored_at: float | None = None
 
 
 class Failure(Struct):
