@@ -1,7 +1,8 @@
 """Finds the hosts, of all that the program knows, that may hold values whose handles do not lead to them.
 
 A search that has found nothing else asks those. Searches share a sweep, so that a thousand lost values do not
-each ask a thousand hosts. Each gets one that began after it asked. It all runs on the client's thread.
+each ask a thousand hosts. Each gets one that began after it asked. It ends once none of them lacks a part.
+It all runs on the client's thread.
 """
 
 from __future__ import annotations
@@ -28,6 +29,7 @@ class Seeker(NamedTuple):
     """Hosts that have been found silent after this are not waited for again."""
     on_host: Callable[[str], object]
     on_end: Callable[[], object]
+    is_seeking: Callable[[], bool]
 
 
 class Sweeps:
@@ -66,7 +68,7 @@ class Sweeps:
         def ask_next(has_waited: bool = False) -> None:
             """A line of questions ends at its first silent host, so that the sweep takes only one wait."""
             nonlocal lines
-            if has_waited or not unasked:
+            if has_waited or not unasked or not any(each.is_seeking() for each in seekers):
                 lines -= 1
                 for each in () if lines else seekers:
                     each.on_end()
