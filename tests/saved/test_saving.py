@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+import sys
 import threading
 import time
 from concurrent.futures import CancelledError
@@ -10,6 +11,7 @@ import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller.saved import cuts, taking
 from tests.saved.values import LARGE, SMALL, check, files_of, noise, save, stored_bytes
 from tests.support.fleet import until
 from tests.support.sessions import run, works
@@ -207,3 +209,10 @@ def test_bad_arguments_are_refused_at_once(local):
         with pytest.raises(kind, match=text):
             call()
     works(local)
+
+
+def test_a_first_save_with_no_axis_does_not_import_what_cuts_a_model():
+    with oarlock.Session(1) as session:
+        save(session, 1)
+        loaded = session.call(lambda: [*sys.modules]).get(0)
+    assert taking.__name__ in loaded and cuts.__name__ not in loaded
