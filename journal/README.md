@@ -160,6 +160,7 @@ Why Oarlock is as it is. Each entry describes the code and the figures of its ow
 | [Placement without a master](placement.md) | A controller asks hosts for their free slots, and then takes them. The next two entries changed how it searches and waits. |
 | [Domains, and one ranking](domains.md) | A session stays in one, and copies and replicas go to different ones. With no names, copies go far away in the list. |
 | [A rack is lost in a large fleet](a-rack-in-a-large-fleet.md) | One search replaces all of a session's lost hosts. What the runs on many machines showed. |
+| [Five thousand hosts](five-thousand-hosts.md) | No value is lost with a domain. What makes services start late, and wide sessions recover late. |
 | [The last output of an ended generation](the-last-output.md) | A ring for each worker, which outlasts its relay. |
 | [Placement in a large fleet](placement-in-a-large-fleet.md) | A search's work follows the size of the session, and not of the fleet. |
 | [Waiting in line for slots](waiting-in-line-for-slots.md) | Agents order waiting sessions alike, so a small one cannot starve a large one. |

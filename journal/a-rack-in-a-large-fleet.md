@@ -67,7 +67,23 @@ And a save that met a silent host asked its neighbours next, for 5 s each, since
 
 ## 120 sessions on 900 hosts
 
-[docs/scale.md](../docs/scale.md) has the run, which had the changes above, and **failed**. So the 5,000 hosts were not run.
+This run had the changes above, and **failed**. So the 5,000 hosts waited for [a later one](five-thousand-hosts.md).
+
+The run had TLS and 151 EPYC virtual machines of 8 cores, with six agents of 8 slots on each, and tunnels with a 2 ms round trip. Halfway through its 120 s, one domain of 36 hosts was frozen, and 9 s later cut off.
+The machines were not sound: hypervisors took over 30% of the busy time of 25, and 71% of one. Pairs are the median session and the worst.
+
+| | |
+|---|---|
+| Workers in a session; in all | 8 to 64; 6,120 |
+| A step; a worker's shard; its saved part | 16 KiB every 0.2 s; 8 MiB; 64 KiB |
+| Start to the first correct step | 8 / 18 s |
+| Commands a second, of 20,000 | 19,924 / **5,812** |
+| A step's wait: p50; p99 | 0.05 / 14 s; 1.3 / 18 s |
+| Sessions struck; from the loss to their error; to the next correct step | 6; 5.3 / 5.8 s; 9.0 / **11.2 s** |
+| Wrong answers; values lost; saves that failed, of 1,359 | 0; 0; 0 |
+| Errors in other sessions | **3** steps over 10 s late, all on the worst machine |
+| Moves | **94**, of which 77 left a session that had a machine among the 25 |
+| `oarlock status`: before the loss; after | 2.1; 4.7 s |
 
 The new records put it down to the machines. Their hypervisors took 16% of the median one's busy time, over 30% from 25 of the 151, and 71% from the worst.
 
@@ -91,27 +107,16 @@ We replayed the run's thefts in the simulation, with three chances for each sess
 | Agents say nothing | 205, 193, 190 | 189, 178, 173 | 63, 64, 61 |
 | They say | 50, 51, 47 | 0 | 29, 28, 31 |
 
-This has not met real machines. Where every host is robbed, a search makes a whole pass before it takes any, and no session leaves a starved host.
+On real machines [it saved less](five-thousand-hosts.md#moves). Where every host is robbed, a search makes a whole pass before it takes any, and no session leaves a starved host.
 
 | Not built | Why |
 |---|---|
 | A controller tells the agent of its verdict | It would cover slow links too. But one program's wrong guess would steer all others, and the other agents of a machine would not hear. |
 | A multi-host standby must have spare cores to take over | The set-up is then already paid for, and its slots held. |
 
-## The questions for 5,000 hosts
-
-One machine carries 200 agents with their workers, so a list of 5,000 addresses was all that it could try. These need that many real agents, each with its own connections and saved values:
-
-1. Do 1,000 controllers that search at once all serve within 30 s? If not, does the time go to the search, the start, the push or the first sum, and are the machines' cores full meanwhile?
-2. When a domain of 4% goes from a fleet that is 90% full, is a value lost, does another session see an error, and where do the struck sessions' 10 s go?
-3. Do restores begin to ask the whole fleet, and do repairs or sweeps load the hosts that were not struck? Each machine now notes its dials, connections and processor time every second.
-4. Do an agent's idle cost and connections grow with the fleet?
-
-100 machines had no cores to spare, so this takes 151, for one run of 120 s. The 900 hosts run again only if these machines are robbed as the last were, since nothing else would try the change to placement.
-
 ## Open
 
 - A recovery cannot take the slots of another program's move.
 - Struck sessions had new workers 3 to 5.5 s after the loss, and took about 5 s more to push shards and restore. A generation's first restore took a median of 1.3 s after a move, and its second 0.2. A worker's first save imports 23 modules, in about 20 ms, which may be part of that.
-- A restore that has not found every part in 1.25 s begins to ask the whole fleet. We have not seen what that costs among 5,000 overloaded hosts.
+- A restore that has not found every part in 1.25 s begins to ask the whole fleet. [The later run](five-thousand-hosts.md#mended) shows what that cost.
 - These machines cannot show "no move": a sixth of them really are slow. That needs cores that are not shared.
