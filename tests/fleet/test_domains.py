@@ -2,9 +2,11 @@
 
 import contextlib
 
+import numpy as np
 import pytest
 
 import oarlock
+from oarlock._controller.placement.host_domains import HostDomains
 from oarlock._controller.placement.host_list import read_hosts
 from oarlock._controller.placement.ranking import Candidate, Doubts, Ranking
 from tests.support.fleet import agent, cli, status_of, until
@@ -79,6 +81,15 @@ def test_a_replica_and_its_standby_each_have_a_domain(named_by, tmp_path, patien
         with oarlock.Supervisor(sessions.append, 2, hosts=path, standby=1) as supervisor, supervisor.use():
             until(lambda: len(sessions) == 2, 60)
             assert sorted("".join(domains[m.host] for m in each.members) for each in sessions) == ["aa", "bb"]
+
+
+def test_a_push_to_a_hosts_workers_leaves_its_domain_known(patient_placement):
+    with (
+        agent("--slots", "1", "--domain", "a") as started,
+        oarlock.Session(1, hosts=[started.host]) as session,
+    ):
+        assert session.call(len, session.scatter([np.ones(1 << 20)])).get(0) == 1 << 20
+        assert HostDomains([started.host]).of(started.host) == "a"
 
 
 @pytest.mark.parametrize("named_by", ["agents", "file"])
