@@ -35,14 +35,14 @@ These are medians of each stage, with the worst total. The rest of a total is mo
 
 ## What stands in the way
 
-**A wide session's recovery is four stages in a row, and each is seconds long.** The quickest of 256 workers, with a sound controller, had its first new host 4.5 s after the loss, and all its workers after 8.0. It then took 3.0 s to push, 3.1 to restore and 2.4 for its first sum.
+**A wide session's recovery is four stages in a row, and each is seconds long.** The one of 256 workers, whose controller was sound, had its first new host 4.5 s after the loss, and all its workers after 8.0. It then took 3.0 s to push, 3.1 to restore and 2.4 for its first sum.
 Its controller's machine made 1,565 dials meanwhile, and a TLS dial costs about 3 ms under one GIL. Search, launch, push and restore each dial the session's hosts again. So 10 s needs one connection to each host that all four share, or a standby.
-We cannot say how much sound machines would give back: seven of these eight sessions had a robbed one, and all had about ten hosts on each machine. The eighth, of 192 workers, took 19 s.
+We cannot say how much sound machines would give back: seven of these eight sessions had a robbed one, and their hosts shared machines. The eighth, of 192 workers, took 19 s.
 
-**A service's replicas search in turn, and the later ones find the fleet full.** Each wants a domain of its own, and looks through up to 256 hosts for one. The sixteenth had its workers after 12 to 46 s, on controllers that lost only 2 to 25%.
-The simulation had never had services. With them it gives 550 to 2,500 dials for each, and 3 to 13 s at 5 ms a dial. The real controllers were also pushing and saving for the earlier replicas.
+**A service's replicas search in turn, and the later ones find the fleet full.** Each looks through up to 256 hosts for a domain that it takes to be free of siblings. Now that it [knows them all](#mended), that may take longer. The sixteenth had its workers after 12 to 46 s, on controllers that lost only 2 to 25%.
+The simulation had never had services, and it never forgot a domain. With them it gives 550 to 2,500 dials for each, and 3 to 13 s at 5 ms a dial. The real controllers were also pushing and saving for the earlier replicas.
 
-**A recovery makes a whole pass before it takes a robbed host.** That is the price of the last change. Among 900 hosts, 67 of the 105 free ones were robbed, so the sound ones could not hold the eight struck sessions.
+**A recovery makes a whole pass before it takes a robbed host.** That is the price of the last change. Among 900 hosts, 67 of the 105 free ones were robbed, and the eight struck sessions wanted up to 57.
 Five had begun their launch within 2.5 s, and their machines made 200 to 400 dials. The three late ones began after 7.5 to 13.5 s, with 800 to 1,400. Those three controllers were robbed too, by 36 to 46%.
 
 **A wide session's second sum makes many more links.** In 47 of the 59 sessions of over 64 workers, one of the first steps after the first took 0.6 to 13 s. For one of 52 hosts, its six machines made about 3,100 dials in those 8 s. One that had no such step made no more than usual.
@@ -62,6 +62,11 @@ These are one run each, on different machines. Among 5,100 hosts, 26 of 86 succe
 The simulation had promised none, and a quarter of the moves. Its thefts were fixed, while real ones come and go: only 14 of the 24 machines were robbed just before their launch.
 
 ## Mended
+
+**A push made a controller forget its hosts' domains.** The summary said that no session was in more than two domains, yet the hosts' addresses put some in ten or more.
+An agent gave its domain only in answers on its own routes, and not when it passed a connection on to a worker. The controller believes the latest answer, so after a push those hosts had no domain, until a save asked them again.
+So a standby or a later replica did not avoid them: each service's 16 replicas were in 11 to 15 domains, though a fleet this full may explain some of that. On three agents in two domains, a standby shared its replica's domain in 4 trials of 4, and now does in none of 4.
+The tests had missed it because their `set_up` pushed nothing, and the benchmark on one machine names domains in its list of hosts, which nothing overwrites. Every answer now has the domain, and the theft.
 
 **A sweep went on after its value was found.** A restore that lacks an answer after 1.25 s begins to ask every listed host, and a wide or busy controller's own dials can take that long: 259 of 2,306 restores did.
 The answers then came, but nothing stopped the sweep. After two restores of 5 s, one machine made 9,500 dials in 18 s. The median machine made 400 in about that time.
