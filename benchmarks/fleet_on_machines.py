@@ -3,7 +3,7 @@
 Run it on all the machines at once, with the same arguments but for INDEX. They need the same Oarlock,
 `OARLOCK_TOKEN` and `OARLOCK_TLS`, and clocks that agree. Machine 0 runs no agents, since it times `status`.
 The last domain runs no controllers, and freezes halfway through. Further options go to the benchmark.
-Afterwards, `--summarize` merges the machines' folders. Each also has `load.jsonl`, with the machine's counters.
+Afterwards, `--summarize` merges the machines' folders. Each also has its counters, in `load.jsonl`.
 """
 
 from __future__ import annotations
