@@ -12,6 +12,8 @@ from tests.fleet.test_update import Held, Model, ask, await_standby, load, servi
 from tests.support import sessions as rig
 from tests.support.fleet import leased, until
 
+pytestmark = pytest.mark.usefixtures("no_switch_on_silence")
+
 
 @pytest.mark.parametrize("spare", [None, "standby", "shadow"])
 def test_a_lone_replicas_update_goes_to_a_second_session_and_the_long_request_finishes_on_the_first(spare):
