@@ -935,3 +935,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [Several programs share a record in etcd](a-record-in-etcd.md) | Agents, and not a lease, say which programs are live, so all serve on without etcd. |
 | [A checksum read its source twice](a-checksum-read-its-source-twice.md) | From a review of new native code and changed tests. One test has its bound back. |
 | [A third check of 0.9.0](a-third-check-of-0.9.md) | The record is built, and `serve` matches Intel MPI's steps but not its p99. |
+| [Rare failures of 0.9.0](rare-failures-of-0.9.md) | Ports that repeat, races in tests, and switches on a stall. Sleeping between a test's lines finds more than repeats do. |
