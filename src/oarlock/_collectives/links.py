@@ -24,11 +24,11 @@ from oarlock._collectives.socket_transport import SocketTransport
 from oarlock._health.status_table import HAS_LINKS, RUNS_ALONE
 from oarlock._health.stream_health import StreamHealth
 from oarlock._health.thread_waits import on_helper_thread
-from oarlock._io.byte_stream import SLICE_S, ByteStream, Watch, pipe_pair, socket_pair
+from oarlock._io.byte_stream import ByteStream, Watch, pipe_pair, socket_pair
 from oarlock._io.chunks import narrow
 from oarlock._io.fd_passing import FdSocket
 from oarlock._io.handshake import Hello, OwnerIsAway, dial, split_address
-from oarlock._native import Outbox, outboxes_pay
+from oarlock._native import Outbox, outboxes_pay, slice_ns
 from oarlock._os.memfd import reach, sparse_file
 from oarlock._os.pages import map_file
 from oarlock._os.tcp_info import quiet_ns, tcp_info
@@ -249,7 +249,7 @@ class Links:
     def _await(self, find: Callable[[], ByteStream | None], watch: Watch) -> ByteStream:
         while not (connection := find()):
             with self._arrived:
-                arrived = self._arrived.wait_for(find, SLICE_S)
+                arrived = self._arrived.wait_for(find, slice_ns() / 1e9)
             if not arrived:
                 watch()
         return connection

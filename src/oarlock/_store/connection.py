@@ -31,7 +31,7 @@ from oarlock.errors import ChannelError, ChannelTimeout, CorruptFrame, Refused, 
 
 _OVERDUE_S = p.MAX_HOLD_S + 2
 """After this much silence, a new connection is tried."""
-_HOLD_SLICE_S = 0.15
+_WAIT_SLICE_S = 0.15
 """Hundreds of waiting threads that each looked more often would leave the store no processor time."""
 _SHORTEST_BACKOFF_S, _LONGEST_BACKOFF_S = 0.002, 0.25
 
@@ -175,7 +175,7 @@ class StoreConnection:
                 receipt_at = now + p.RECEIPT_S if now >= receipt_at else min(receipt_at, now + p.RECEIPT_S)
             # Bytes that the kernel has taken may never arrive, so only the store's word is progress.
             events = select.POLLIN | select.POLLOUT if channel.unsent else select.POLLIN
-            wait_ready(channel.stream.read_fd, events, self._check_after_poll, self._hold_s and _HOLD_SLICE_S)
+            wait_ready(channel.stream.read_fd, events, self._check_after_poll, _WAIT_SLICE_S)
             if channel.unsent and self._unanswered:
                 self._unanswered.step(self)
             channel.flush()

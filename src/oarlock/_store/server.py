@@ -27,6 +27,8 @@ from oarlock.errors import Cause, CorruptFrame, StoreLost
 
 _DETAIL_MASK = (1 << 32) - 1
 _STOPPED_S = 3.0
+_REASSURE_S = 1.0
+"""Well before a client dials again. Each receipt wakes it, and the core is probably crowded already."""
 
 
 class _Client(Connection):
@@ -90,12 +92,12 @@ class _Client(Connection):
             self.answer(number, payload, self.moved_at)
         else:
             server._held[self] = now, number, payload
-            self._receipt_at, self._receipt = self.moved_at + p.RECEIPT_S, HEADER_BYTES + len(payload)
+            self._receipt_at, self._receipt = self.moved_at + _REASSURE_S, HEADER_BYTES + len(payload)
 
     def reassure(self, now: float) -> None:
         """Each receipt counts a byte more, since only that is progress."""
         if now >= self._receipt_at and not self.channel.unsent:
-            self._receipt_at, self._receipt = now + p.RECEIPT_S, self._receipt + 1
+            self._receipt_at, self._receipt = now + _REASSURE_S, self._receipt + 1
             self.post(encode(p.RECEIVING, self._receipt, 0, b""))
 
     def answer(self, number: int, payload: bytes, now: float) -> None:
