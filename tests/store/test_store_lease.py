@@ -1,6 +1,7 @@
 """Once anybody has been told that a generation has ended, its store answers no new request."""
 
 import atexit
+import contextlib
 import ctypes
 import heapq
 import itertools
@@ -17,7 +18,9 @@ import oarlock
 from oarlock._collectives.context import current
 from oarlock._health.lasting_store import LastingStore
 from oarlock._health.store_lease import StoreLease
+from oarlock._os.clocks import now_s
 from oarlock._protocol.timing import GRANT_S
+from oarlock._store.unanswered import Unanswered
 from tests.host.test_containers import network
 from tests.support import sessions as rig
 from tests.support import work
@@ -236,23 +239,27 @@ def test_an_ending_that_is_interrupted_behind_its_fence_still_ends_the_generatio
 
 
 @pytest.mark.long
-def test_a_request_that_waits_for_the_lease_blames_no_link():
-    """Without a word from the store, a client dials again after 2.5 s and gives up after 6."""
+@pytest.mark.parametrize("is_member", [True, False])
+def test_a_wait_for_the_lease_counts_against_the_store_only_if_nothing_else_bounds_it(is_member):
     source = """
-        import secrets, socket
+        import secrets, socket, sys
         from oarlock._io.secret import load_secret
         from oarlock._io.loop import Loop
         from oarlock._store.server import StoreServer
 
         def covers(arrived_at, now):
             arrivals.add(arrived_at)
-            return now > min(arrivals) + 8
+            return sys.argv[1] == "True" and now > min(arrivals) + 8
 
         arrivals, loop, listener = set(), Loop(), socket.create_server(("127.0.0.1", 0))
         (server := StoreServer(loop, secrets.token_hex(16), covers=covers)).listen(listener, load_secret())
         loop.every(0.125, lambda: (server.reassure_held(), server.answer_held()))
-        print(f"127.0.0.1:{listener.getsockname()[1]}")
+        print(f"127.0.0.1:{listener.getsockname()[1]}", server.generation, sep="\\n")
         loop.run()
     """
-    with rig.python(source) as program, oarlock.Store(program.line()) as store:
-        assert store.add("writes", 1) == 1
+    with rig.python(source, is_member) as program:
+        store = oarlock.Store(program.line(), generation=program.line())
+        if is_member:
+            store._unanswered = Unanswered(lambda: (now_s(), 0))
+        with store, contextlib.nullcontext() if is_member else pytest.raises(oarlock.StoreLost, match="6 s"):
+            assert store.add("writes", 1) == 1

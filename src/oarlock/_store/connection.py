@@ -163,8 +163,10 @@ class StoreConnection:
             frames = channel.receive()
         was_woken = not frames
         while True:
-            while frames and frames[0][0] == p.RECEIVING:
-                self._progress(frames.pop(0)[1])
+            while frames and frames[0][0] in (p.RECEIVING, p.HELD):
+                kind, moved_bytes, *_ = frames.pop(0)
+                if kind == p.RECEIVING or self._unanswered:
+                    self._progress(moved_bytes)
                 start_bytes += HEADER_BYTES
             if frames:
                 break

@@ -23,8 +23,11 @@ AGAIN = 6
 """The request has changed nothing, and never will. Ask again, under a new number."""
 RECEIVING = 7
 """No reply, but a sign of life on a slow link. Either end sends it while a large frame comes in.
-Its detail is how many bytes have come. The store also sends it for a request that waits for its lease."""
+Its detail is how many bytes have come."""
 RESERVE = 8
+HELD = 9
+"""Like `RECEIVING`, for a request that waits for the store's lease. It is progress only for a client in the
+session, whose own lease bounds the wait."""
 
 UNCOUNTED = "oarlock/imports/"
 """Keys that begin so come and go as workers import, and `NumKeys` leaves them out."""

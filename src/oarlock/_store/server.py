@@ -98,7 +98,7 @@ class _Client(Connection):
         """Each receipt counts a byte more, since only that is progress."""
         if now >= self._receipt_at and not self.channel.unsent:
             self._receipt_at, self._receipt = now + _REASSURE_S, self._receipt + 1
-            self.post(encode(p.RECEIVING, self._receipt, 0, b""))
+            self.post(encode(p.HELD, self._receipt, 0, b""))
 
     def answer(self, number: int, payload: bytes, now: float) -> None:
         self._server._room.pop(self, None)
