@@ -4,10 +4,12 @@ import atexit
 import contextlib
 import ctypes
 import heapq
+import importlib
 import itertools
 import os
 import random
 import subprocess
+import sys
 import threading
 import time
 from pathlib import Path
@@ -20,6 +22,7 @@ from oarlock._health.lasting_store import LastingStore
 from oarlock._health.store_lease import StoreLease
 from oarlock._os.clocks import now_s
 from oarlock._protocol.timing import GRANT_S
+from oarlock._store.protocol import UNCOUNTED
 from oarlock._store.unanswered import Unanswered
 from tests.host.test_containers import network
 from tests.support import sessions as rig
@@ -263,3 +266,21 @@ def test_a_wait_for_the_lease_counts_against_the_store_only_if_nothing_else_boun
             store._unanswered = Unanswered(lambda: (now_s(), 0))
         with store, contextlib.nullcontext() if is_member else pytest.raises(oarlock.StoreLost, match="6 s"):
             assert store.add("writes", 1) == 1
+
+
+def test_only_the_records_of_imports_do_without_the_lease(tmp_path):
+    def use_the_store():
+        sys.path.insert(0, str(tmp_path))
+        (tmp_path / "imported").write_text(importlib.import_module("late_module").TEXT)
+        with contextlib.suppress(oarlock.SessionClosed):
+            oarlock.store().set(f"{UNCOUNTED}by the program", b"")
+            (tmp_path / "written").touch()
+
+    (tmp_path / "late_module.py").write_text("TEXT = 'whole'")
+    with oarlock.Session(2) as session:
+        session._generation.health.fence_store()
+        session.on(0).call(use_the_store)
+        until((tmp_path / "imported").exists, 60)
+        time.sleep(0.3)
+        session._end("closed", keep_slots=False, grace_s=60)
+    assert not (tmp_path / "written").exists()

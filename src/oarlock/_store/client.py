@@ -256,6 +256,9 @@ class Store:
     def _exchange(self, request: p.Request) -> Any:
         status = self._status
         status.check()
+        detail = 0
+        if type(request) is _Unleased:
+            request, detail = request.inner, p.UNLEASED
         payload = _encode(request)
         if len(payload) > MAX_PAYLOAD_BYTES:
             raise Refused(
@@ -264,7 +267,7 @@ class Store:
         connection = self._idle_connection() or self._await_turn_to_dial()
         try:
             may_hold = type(request) is p.Wait and request.hold_s > 0
-            kind, _, _, reply = connection.exchange(payload, isinstance(request, p.Write), may_hold)
+            kind, _, _, reply = connection.exchange(payload, isinstance(request, p.Write), may_hold, detail)
             was_retried = connection.was_retried
         except Unreachable as error:
             status.ended = status.ended or Cause.of(StoreLost, str(error))
@@ -287,6 +290,23 @@ class Store:
             status.ended = status.ended or _decode(reply, type=Cause)
             raise status.ended.error(status.generation)
         raise (KeyError if kind == p.MISSING else Refused)(_decode(reply))
+
+
+class _Unleased(p.Request):
+    inner: p.Request
+
+
+class UnleasedView(Store):
+    """Makes requests through `store` that wait for no lease, so they may be answered just after the end.
+
+    It is for the runtime's own records, if those mean nothing by then.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    def _call(self, request: p.Request) -> Any:
+        return self._store._call(_Unleased(request))
 
 
 def _key(key: object) -> str:

@@ -79,7 +79,7 @@ class StoreConnection:
         """For the first time. One whose thread has been interrupted soon stops counting."""
         return not self.id and now_s() - self._dial_looked_at < _OVERDUE_S
 
-    def exchange(self, payload: bytes, is_write: bool, may_hold: bool = False) -> Frame:
+    def exchange(self, payload: bytes, is_write: bool, may_hold: bool = False, detail: int = 0) -> Frame:
         """Returns the reply. Raises `Unreachable`, `Refused`, `SessionEnded` or what the watch raises."""
         # A second Ctrl-C can interrupt the clean-up after the first. The store may drop an idle connection.
         is_old = now_s() - self.moved_at > p.IDLE_S / 2
@@ -92,7 +92,7 @@ class StoreConnection:
         while True:
             self._number += 1
             self._begin_silence(0)
-            reply = self._retry(encode(MESSAGE, 0, self._number, payload), is_write)
+            reply = self._retry(encode(MESSAGE, detail, self._number, payload), is_write)
             self.in_doubt = False
             if reply[0] != p.AGAIN:
                 self._unfinished = False

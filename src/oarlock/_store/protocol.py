@@ -28,6 +28,8 @@ RESERVE = 8
 HELD = 9
 """Like `RECEIVING`, for a request that waits for the store's lease. It is progress only for a client in the
 session, whose own lease bounds the wait."""
+UNLEASED = 1
+"""The detail of a request that need not wait for that lease."""
 
 UNCOUNTED = "oarlock/imports/"
 """Keys that begin so come and go as workers import, and `NumKeys` leaves them out."""

@@ -81,14 +81,14 @@ class _Client(Connection):
         server = self._server
         if len(frames) > 1 or self.channel.unsent or self in server._held:
             raise CorruptFrame("a request came before the last reply was taken")
-        kind, size_bytes, number, payload = frames[0]
+        kind, detail, number, payload = frames[0]
         self._parsed_bytes += HEADER_BYTES + len(payload)
         if kind == p.RESERVE:
             server._room.pop(self, None)
-            if has_room := server._has_room(size_bytes := min(size_bytes, HEADER_BYTES + MAX_PAYLOAD_BYTES)):
+            if has_room := server._has_room(size_bytes := min(detail, HEADER_BYTES + MAX_PAYLOAD_BYTES)):
                 server._room[self] = size_bytes
             self.post(encode(p.OK if has_room else p.AGAIN, 0, number, b""))
-        elif server._covers(now := now_s(), now) or server._state.ended:
+        elif detail == p.UNLEASED or server._covers(now := now_s(), now) or server._state.ended:
             self.answer(number, payload, self.moved_at)
         else:
             server._held[self] = now, number, payload
