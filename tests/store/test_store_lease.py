@@ -284,3 +284,23 @@ def test_only_the_records_of_imports_do_without_the_lease(tmp_path):
         time.sleep(0.3)
         session._end("closed", keep_slots=False, grace_s=60)
     assert not (tmp_path / "written").exists()
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Python tells the store of an ending")
+def test_no_request_waits_for_a_gil_that_is_taken_as_the_session_ends(tmp_path, monkeypatch):
+    def count(store):
+        with contextlib.suppress(oarlock.SessionClosed):
+            while True:
+                store.add("writes", 1)
+        (tmp_path / "told").touch()
+
+    def fence_and_hold():
+        monkeypatch.undo(), fence()
+        statuses.append(ctypes.PyDLL(None).system(f"sleep 3; test -e {tmp_path}/told".encode()))
+
+    with oarlock.Session(1) as session:
+        session.call(lambda: threading.Thread(target=count, args=[oarlock.store()]).start()).get()
+        statuses, fence = [], (health := session._generation.health).fence_store
+        monkeypatch.setattr(health, "fence_store", fence_and_hold)
+    assert statuses == [0]
