@@ -202,7 +202,9 @@ def test_release_waits_from_a_programs_end_and_not_from_its_last_change(tmp_path
         assert time.monotonic() - alive_at > GONE_S * 0.75 and not status_of(fleet.hosts[0]).records
 
 
-def test_updates_that_have_lost_their_saves_are_mended_in_turn(tmp_path):
+def test_updates_that_have_lost_their_saves_are_mended_in_turn(tmp_path, monkeypatch):
+    # With no patience, a set-up would otherwise seem hung after 10 s.
+    monkeypatch.setattr("oarlock._controller.supervision.supervisor._LEAST_WAIT_S", 300)
     with oarlock.local_fleet(1, 2) as fleet:
         with supervisor_for(tmp_path, hosts=fleet.hosts) as first:
             for value, key in enumerate("ab"):
@@ -212,10 +214,11 @@ def test_updates_that_have_lost_their_saves_are_mended_in_turn(tmp_path):
         for each in entries:
             release(claim_of("chat", each.id), saves_of(each))
         until(lambda: not values(fleet.hosts), 60)
-        with supervisor_for(tmp_path, hosts=fleet.hosts, patience_s=0) as second:
-            second._recorder._longest_wait_s = 300  # So a slow start of a session is no failure.
-            with pytest.raises(oarlock.Refused, match=r"lost its files or saves.*key='b'"):
-                second.update(become, 4, key="a")
+        with (
+            supervisor_for(tmp_path, hosts=fleet.hosts, patience_s=0) as second,
+            pytest.raises(oarlock.Refused, match=r"lost its files or saves.*key='b'"),
+        ):
+            second.update(become, 4, key="a")
         with supervisor_for(tmp_path, hosts=fleet.hosts) as third:
             third.update(become, 5, key="b")
             assert ask(third) == 5
