@@ -6,6 +6,7 @@ worker, each step that maps or frees memory would wait too. journal/steps-beside
 
 from __future__ import annotations
 
+import contextlib
 import os
 
 from oarlock._host.processes import fork_helper
@@ -24,10 +25,11 @@ def start_enlarger(_name: str, fd: int, asker: int) -> None:
         pages.share(fd)
         os.set_blocking(asker, True)
         done = set[int]()
-        while request := os.read(asker, CHUNK_INDEX.size):
-            if (run := CHUNK_INDEX.unpack(request)[0] // _RUN_CHUNKS) not in done:
-                pages.enlarge(*chunk_bounds(pages.size_bytes, run * _RUN_CHUNKS, _RUN_CHUNKS))
-                done.add(run)
-            os.write(asker, b".")
+        with contextlib.suppress(ConnectionError):  # A worker that is killed leaves an answer unread.
+            while request := os.read(asker, CHUNK_INDEX.size):
+                if (run := CHUNK_INDEX.unpack(request)[0] // _RUN_CHUNKS) not in done:
+                    pages.enlarge(*chunk_bounds(pages.size_bytes, run * _RUN_CHUNKS, _RUN_CHUNKS))
+                    done.add(run)
+                os.write(asker, b".")
 
     fork_helper("oarlock-pages", [fd, asker], serve).close()
