@@ -49,6 +49,7 @@ sanitize: install
 	rm -rf build/sanitize
 	CFLAGS='-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-wrapv' LDFLAGS=-fsanitize=address,undefined \
 		$(BIN)/python setup.py --quiet build --build-base build/sanitize --build-lib build/sanitize/lib
+	$(BIN)/python -m compileall -q build/sanitize/lib
 	$(call sanitized,256) -n auto -k 'not 512_mb and not 200_000 and not abandoned_gets_are_freed' \
 		tests/collectives tests/commands tests/io/test_frames.py tests/io/test_link_ends.py \
 		tests/io/test_tls.py tests/io/test_tls_streams.py tests/io/test_tls_takeover.py tests/io/test_damaged_handshakes.py \
