@@ -936,3 +936,4 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A checksum read its source twice](a-checksum-read-its-source-twice.md) | From a review of new native code and changed tests. One test has its bound back. |
 | [A third check of 0.9.0](a-third-check-of-0.9.md) | The record is built, and `serve` matches Intel MPI's steps but not its p99. |
 | [Rare failures of 0.9.0](rare-failures-of-0.9.md) | Ports that repeat, races in tests, and switches on a stall. Sleeping between a test's lines finds more than repeats do. |
+| [The closing record of 0.9.0](the-closing-record-of-0.9.md) | With TLS, 64 workers, 2 GB shards, 512 MB sums and pauses of 30 s: no wrong answer, loss or hang. Two errors came late. |
