@@ -937,3 +937,7 @@ Most of these say how the bug showed, its cause, the fix and its test.
 | [A third check of 0.9.0](a-third-check-of-0.9.md) | The record is built, and `serve` matches Intel MPI's steps but not its p99. |
 | [Rare failures of 0.9.0](rare-failures-of-0.9.md) | Ports that repeat, races in tests, and switches on a stall. Sleeping between a test's lines finds more than repeats do. |
 | [The closing record of 0.9.0](the-closing-record-of-0.9.md) | With TLS, 64 workers, 2 GB shards, 512 MB sums and pauses of 30 s: no wrong answer, loss or hang. Two errors came late. |
+| [The store's fence stopped the heartbeat](the-fence-stopped-the-heartbeat.md) | Why a crowded core failed CI twice: a close passed for a fault, and waiting workers starved their store. |
+| [A newcomer reads the manual of 0.9.0](a-newcomer-reads-the-manual-of-0.9.md) | A service from the manual alone outlived a worker, a host and its controller. |
+| [A review of the last tests of 0.9.0](a-review-of-the-last-tests-of-0.9.md) | One lost check is restored. |
+| [A fourth check of 0.9.0](a-fourth-check-of-0.9.md) | Where the release stands against its targets, and what is in the way. |

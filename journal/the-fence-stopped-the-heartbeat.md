@@ -77,6 +77,8 @@ Cells are the copies that ended. *More* is the number of further loops, in sessi
 | The same, with half the niceness | | | | 4 of 12 | |
 | The same, with none, and slices of 20, 80 or 160 ms | | | | 30 of 36 | |
 
+With one more loop, which is the most that the suite itself pins there, none of 24 copies of the final source ended, and 4 of 6 from before did.
+
 So it now bears about what 0.8.0 did. The first call still takes up to twice as long there, since the store and the relay no longer skip their ticks. I did not find why it does so badly with no niceness, even without the lease.
 Nor did I repeat the slow core, where niceness had not helped.
 
